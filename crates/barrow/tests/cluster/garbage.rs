@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_client::{BodyFault, Client, Content, Method, Request};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
+use barrow_types::{ObjectKey, RegisterId};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde_json::Value;
@@ -288,4 +289,32 @@ async fn full_disk_without_the_manifest_deletes_replaced_parts_and_becomes_a_hol
 
     wait_for_file_count(&cluster, 3).await?;
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn lost_manifest_does_not_end_the_sweep_of_a_full_disk() -> Result<()> {
+    let (cluster, client) = start_cluster_with(configure_garbage("1s")).await?;
+    for key in ["first", "second"] {
+        client.put_object(BUCKET, key, Content::new(1, PART_SIZE)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let disk = cluster.list_disks()[0];
+    let last_shard = disk.find_files("shard").into_iter().max().unwrap();
+    let contents = std::fs::read(&last_shard)?;
+    let get_register = |key: &&str| RegisterId::for_key(&ObjectKey::new(BUCKET, *key));
+    let last_key = ["first", "second"].into_iter().max_by_key(get_register).unwrap();
+    client.delete_object(BUCKET, last_key).await?;
+    let directory = last_shard.parent().unwrap();
+    wait_until("the object's files are deleted", || async { Ok(!directory.exists()) }).await?;
+
+    cluster.kill_nodes(0..12).await?;
+    cluster.find_files("manifest").iter().try_for_each(std::fs::remove_file)?;
+    cluster.start_nodes(0..12).await?;
+    limit_capacity(&cluster, 1, KIB).await?;
+    // Only a sweep finds this garbage, after the object without a manifest.
+    let staged_directory = disk.path.with_extension("staged");
+    std::fs::create_dir(&staged_directory)?;
+    std::fs::write(staged_directory.join(last_shard.file_name().unwrap()), contents)?;
+    std::fs::rename(staged_directory, directory)?;
+    wait_until("the sweep deletes the shard", || async { Ok(!last_shard.exists()) }).await
 }

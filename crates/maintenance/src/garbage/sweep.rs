@@ -74,8 +74,10 @@ impl MaintainedReplica {
         match self.set.read_retention(upload).await? {
             // A full disk may need the space of the garbage to become a holder and get the manifest.
             FileRetention::Manifest(hash) if self.disk.get_report().is_full => {
-                let manifest = self.set.load_manifest(upload, hash).await?;
-                self.disk.trim_to_manifest(upload, hash, &manifest).await?;
+                // Repair reports a manifest that no member has.
+                if let Ok(manifest) = self.set.load_manifest(upload, hash).await {
+                    self.disk.trim_to_manifest(upload, hash, &manifest).await?;
+                }
             }
             retention => self.replica.apply_retention(upload, retention).await?,
         }
