@@ -3,10 +3,10 @@
 //! | Free part of the reserve | What is refused below it |
 //! |---|---|
 //! | All | New shards; gateways also refuse new uploads, buckets and tags |
-//! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys |
+//! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys and of versions |
 //! | 9/16 | The shards that a Complete rebuilds |
 //! | 1/3 | The replacements of discarded shards |
-//! | 5/16 | Gateways refuse the forwards of new keys to other sets |
+//! | 5/16 | Gateways refuse the forwards of new keys to other sets, and delete markers above small objects |
 //! | 1/4 | Manifests, and the growth of this disk's registers |
 
 use barrow_types::Limit;
@@ -23,6 +23,8 @@ const AMPLE_BYTES: u64 = 1 << 30;
 /// What the registers may still grow by in the last quarter of the reserve. It fits into their
 /// preallocated blocks, so disks that another program has filled still catch up and settle reads.
 const FINAL_GROWTH_BYTES: Limit<u64> = Limit::new(256 << 10, 512);
+/// What a delete marker is assumed to add to the registers and their index.
+const DELETE_MARKER_BYTES: Limit<u64> = Limit::new(1024, 0);
 
 pub(crate) fn get_reserve(space: Space) -> u64 {
     let reserve = (space.total_bytes / RESERVE_DIVISOR).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
@@ -61,6 +63,14 @@ impl DiskReport {
     /// Whether the disk is about to refuse manifests.
     pub fn is_reserve_critical(&self) -> bool {
         self.space.available_bytes < get_reserve(self.space) / 16 * 5
+    }
+
+    /// Whether a delete marker above an object with `shard_size` bytes on this disk leaves room for
+    /// deletions. The markers of a whole disk of large objects fit into an eighth of the reserve.
+    pub fn has_room_for_marker(&self, shard_size: u64) -> bool {
+        let object_count = self.space.total_bytes / shard_size.max(1);
+        !self.is_reserve_critical()
+            || object_count.saturating_mul(DELETE_MARKER_BYTES.get()) <= get_reserve(self.space) / 8
     }
 }
 

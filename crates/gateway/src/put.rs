@@ -51,7 +51,7 @@ impl Gateway {
 
     /// Aborts those of the oldest PutObjects of `key` that their gateways do not confirm. One whose
     /// gateway is only cut off fails with a retryable error.
-    async fn abort_interrupted_puts(&self, key: &LocatedKey) -> Result<(), StoreError> {
+    pub(crate) async fn abort_interrupted_puts(&self, key: &LocatedKey) -> Result<(), StoreError> {
         let record = key.read_record().await?;
         let mut checks = Vec::new();
         for upload in record.get_uploads() {

@@ -26,7 +26,10 @@ impl DiskHandler<ReadFormatState> for Replica {
             ScanStep::Stop
         };
         let has_data = self.disk.get_registers().scan_index(Bytes::new(), false, note_row).await?
-            || !self.disk.list_uploads(None, 1).await?.is_empty();
+            || {
+                let (uploads, result) = self.disk.list_uploads(None, 1).await?;
+                result.map(|()| !uploads.is_empty())?
+            };
         Ok(DiskFormatState { is_blank: self.disk.is_blank(), has_data })
     }
 }

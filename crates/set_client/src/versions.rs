@@ -171,7 +171,7 @@ impl SetClient {
             Ok(find_returnable_key(record))
         };
         if let Some(key) = self.change_register(register, evict).await? {
-            self.record_emptied_key(key);
+            self.resources.emptied_keys.push_key(key);
         }
         Ok(())
     }

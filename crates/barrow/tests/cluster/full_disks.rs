@@ -178,19 +178,65 @@ async fn set_without_a_reserve_deletes_the_versions_above_inline_ones() -> Resul
     Ok(())
 }
 
+/// Leaves each disk an eighth of its reserve, and nothing of what its registers may still grow by.
+async fn exhaust_register_growth(cluster: &Cluster, client: &Client) -> Result<()> {
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let mut markers = Vec::new();
+    for index in 0..40 {
+        let (key, size) = (format!("small{index}"), if index < 24 { 12 * KIB } else { 1200 });
+        client.put_object(BUCKET, &key, Content::new(index, size)).await?;
+        markers.push((client.add_delete_marker(BUCKET, &key).await?, key));
+    }
+    let mut versions = Vec::new();
+    for key in (0..8).map(|index| format!("large{index}")) {
+        versions.push((client.put_version(BUCKET, &key, Content::new(1, 2 * MIB)).await?, key));
+    }
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
+    for (_, key) in &versions {
+        client.add_delete_marker(BUCKET, key).await?;
+    }
+    // Each inline object returns to its key's record, and each large one leaves an empty register.
+    for (id, key) in markers.iter().chain(&versions) {
+        client.delete_version(BUCKET, key, id).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn delete_markers_of_small_objects_leave_the_space_that_deletions_need() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let small_id = client.put_version(BUCKET, "small", Content::new(1, 100)).await?;
+    let master_id = client.put_version(BUCKET, "master", Content::new(2, 2 * MIB)).await?;
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
+    let status = get_error_status(client.delete_object(BUCKET, "small").await);
+    assert_eq!(status, INSUFFICIENT_STORAGE);
+    client.add_delete_marker(BUCKET, "master").await?;
+    client.delete_version(BUCKET, "small", &small_id).await?;
+    client.delete_version(BUCKET, "master", &master_id).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn set_without_a_reserve_stores_large_lifecycle_rules() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    exhaust_register_growth(cluster, client).await?;
+    let rules = ["a", "b"].map(|letter| {
+        format!(
+            "<Rule><Status>Enabled</Status><Filter><Prefix>{}</Prefix></Filter>\
+             <Expiration><Days>1</Days></Expiration></Rule>",
+            letter.repeat(1000)
+        )
+    });
+    client.configure_bucket(BUCKET, "lifecycle", &format!("<C>{}</C>", rules.concat())).await?;
+    Ok(())
+}
+
 #[tokio::test]
 async fn set_without_a_reserve_revokes_a_key() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     add_key(cluster).await?;
-    client.set_versioning(BUCKET, "Enabled").await?;
-    // The registers of this many noncurrent versions take all the space for new ones.
-    let list_keys = || stream::iter(0..1200).map(|index| format!("small{index}"));
-    let puts = list_keys().map(|key| async move { client.put_object(BUCKET, &key, "x").await });
-    puts.buffer_unordered(32).try_collect::<Vec<_>>().await?;
-    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
-    let deletions = list_keys().map(|key| async move { client.delete_object(BUCKET, &key).await });
-    deletions.buffer_unordered(32).try_collect::<()>().await?;
-
+    exhaust_register_growth(cluster, client).await?;
     cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
     let read = create_key_client(cluster, 0)?.list_objects(BUCKET, "").await;
     assert_eq!(get_error_status(read), Some(403));

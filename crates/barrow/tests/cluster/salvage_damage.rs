@@ -350,3 +350,21 @@ async fn second_loss_of_the_labels_keeps_the_later_registers() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn salvage_does_not_wait_for_hung_reads_that_it_does_not_need() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 16 * 100 * KIB);
+    client.upload_object(BUCKET, "master", content, 100 * KIB).await?;
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    // Opening a FIFO blocks until it has a writer.
+    let paths = ["shard", "manifest"].map(|it| old_disks[0].find_files(it)).concat();
+    paths.iter().try_for_each(fs::remove_file)?;
+    assert!(std::process::Command::new("mkfifo").args(paths).status()?.success());
+
+    check_salvage(cluster, &old_disks[..2], "--yes", (0, "has not finished a read in time"))
+        .await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}

@@ -60,7 +60,7 @@ pub(crate) struct OpenDisk {
     pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
     initial_damage: DamageRecord,
-    pub temporary_files: TemporaryFiles,
+    pub temporary_files: Arc<TemporaryFiles>,
     registers: Registers,
     /// The name of a file that only this opening has created. `None` if the file system was
     /// read-only, so that the opening changes nothing.
@@ -100,6 +100,8 @@ impl Disk {
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
         let (current_label, watcher) = (label.clone(), io.get_watcher().cloned());
+        let temporary_files = Arc::new(TemporaryFiles::new(opening_id));
+        let job_files = temporary_files.clone();
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             match probe_reads(file_system) {
                 // A label with a bad sector would fail every probe.
@@ -108,7 +110,8 @@ impl Disk {
                 }
                 result => result?,
             }
-            match prepare_volume(file_system, &token, is_labelled.then_some(&current_label)) {
+            let label = is_labelled.then_some(&current_label);
+            match prepare_volume(file_system, &token, label, &job_files) {
                 Err(error) if is_labelled && error.is_read_only() => {
                     // Registers without the part versions beside them must not vote.
                     file_system.list_directory(UPLOADS_DIRECTORY).map_err(|_| error)?;
@@ -155,7 +158,7 @@ impl Disk {
             space,
             uploads: Uploads::new(failed_reads.unwrap_or_default(), undecodable),
             initial_damage,
-            temporary_files: TemporaryFiles::new(opening_id),
+            temporary_files,
             token,
             is_labelled: AtomicBool::new(is_labelled),
             is_slow: AtomicBool::new(false),

@@ -1,13 +1,13 @@
 //! The files under `tmp/`. Each is either renamed to its final path or abandoned.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
 use crate::files::remove_if_present;
 use crate::format::TEMPORARY_DIRECTORY;
-use crate::{Disk, File, FileSystem, OpenMode};
+use crate::{Disk, DiskResult, File, FileSystem, OpenMode};
 
 struct AbandonedFile {
     path: String,
@@ -16,14 +16,39 @@ struct AbandonedFile {
 }
 
 pub struct TemporaryFiles {
+    first_id: u64,
     next_id: AtomicU64,
+    /// Whether files of earlier openings may remain.
+    has_stale_files: AtomicBool,
     abandoned: Mutex<Vec<AbandonedFile>>,
 }
 
 impl TemporaryFiles {
     /// `first_id` is random, so that the jobs of an earlier opening use other names.
     pub fn new(first_id: u64) -> Self {
-        Self { next_id: AtomicU64::new(first_id), abandoned: Mutex::default() }
+        Self {
+            first_id,
+            next_id: first_id.into(),
+            has_stale_files: true.into(),
+            abandoned: Mutex::default(),
+        }
+    }
+
+    /// Removes the files of earlier openings. `check_opening` must fail if a later one has begun.
+    pub fn remove_stale_files(
+        &self,
+        file_system: &dyn FileSystem,
+        check_opening: impl FnOnce() -> DiskResult<()>,
+    ) -> DiskResult<()> {
+        let names = file_system.list_directory(TEMPORARY_DIRECTORY)?;
+        check_opening()?;
+        let own_count = self.next_id.load(Ordering::Relaxed).wrapping_sub(self.first_id);
+        let is_own = |id: u64| id.wrapping_sub(self.first_id) < own_count;
+        for name in names.iter().filter(|name| !u64::from_str_radix(name, 16).is_ok_and(is_own)) {
+            remove_if_present(file_system, &format!("{TEMPORARY_DIRECTORY}/{name}"))?;
+        }
+        self.has_stale_files.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     pub fn generate_path(&self) -> String {
@@ -57,11 +82,17 @@ impl Disk {
 
     /// A file whose removal fails stays on the list for the next call.
     pub(crate) fn remove_abandoned_files(&self) {
-        if self.0.temporary_files.abandoned.lock().is_empty() {
+        let has_stale_files = self.0.temporary_files.has_stale_files.load(Ordering::Relaxed);
+        if !has_stale_files && self.0.temporary_files.abandoned.lock().is_empty() {
             return;
         }
         let disk = self.clone();
         self.0.io.spawn_cleanup(move |file_system| {
+            if has_stale_files {
+                let check_opening =
+                    || disk.check_open().and_then(|()| disk.check_token(file_system));
+                _ = disk.0.temporary_files.remove_stale_files(file_system, check_opening);
+            }
             let abandoned = &disk.0.temporary_files.abandoned;
             let files = std::mem::take(&mut *abandoned.lock());
             for AbandonedFile { path, handle } in files {

@@ -149,7 +149,7 @@ async fn deletion_waits_for_leases_and_grace() {
 
     fixture.reopen_disk().await;
     assert_eq!(fixture.disk.delete_upload(UPLOAD, Duration::ZERO).await, Ok(Deletion::Done));
-    assert_eq!(fixture.disk.list_uploads(None, 10).await, Ok(Vec::new()));
+    assert_eq!(fixture.disk.list_uploads(None, 10).await, Ok((Vec::new(), Ok(()))));
 }
 
 #[tokio::test]
@@ -167,7 +167,7 @@ async fn uploads_are_listed_in_pages() {
     }
     let mut after = None;
     for page in expected.chunks(4).chain([&[][..]]) {
-        assert_eq!(fixture.disk.list_uploads(after, 4).await.unwrap(), page);
+        assert_eq!(fixture.disk.list_uploads(after, 4).await, Ok((page.to_vec(), Ok(()))));
         after = page.last().copied();
     }
 }

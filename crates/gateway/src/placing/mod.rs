@@ -114,6 +114,13 @@ impl Gateway {
                 return Err(StoreError::Contended);
             }
         }
+        if has_only_hidden_state(&record)
+            && self.cluster.count_active_sets() > 1
+            && owner.set.lacks_room(space.bytes).await
+        {
+            Box::pin(self.remove_hidden_state(&owner, &record)).await?;
+            record = owner.read_record().await?;
+        }
         if !record.is_empty() {
             return Ok(Placement::Stays(owner));
         }
@@ -150,6 +157,17 @@ impl Gateway {
         }
         counter!("barrow_placement_transfers_total").increment(1);
         transfer_key(home, &transfer, forward).await.map(Placement::Moved)
+    }
+
+    async fn remove_hidden_state(
+        &self,
+        owner: &LocatedKey,
+        record: &KeyRecord,
+    ) -> Result<(), StoreError> {
+        if !record.get_updates().is_empty() {
+            owner.set.flush_key_record(owner.register).await?;
+        }
+        self.abort_interrupted_puts(owner).await
     }
 
     /// Measures `owner` and random other sets.
@@ -192,4 +210,11 @@ impl Gateway {
 /// Returns whether `set` lacks room for `size` bytes, or has only its headroom left.
 async fn is_short_of_space(set: &SetClient, size: u64) -> bool {
     set.lacks_room(size).await || set.is_free_fraction_below(HEADROOM_FRACTION)
+}
+
+/// Returns whether clients see an empty key, although `record` has PutObjects or unflushed deletions.
+fn has_only_hidden_state(record: &KeyRecord) -> bool {
+    !record.is_empty()
+        && record.get_current_label().is_none()
+        && record.get_uploads().iter().all(|upload| upload.get_settings().is_none())
 }

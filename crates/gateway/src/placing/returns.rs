@@ -4,43 +4,35 @@
 //! of a set that stores nothing of it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{KeyRecord, Ownership, Transfer};
-use barrow_set_client::SetClient;
 use barrow_types::ObjectKey;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
 
 use crate::locate::transfer_key;
 use crate::located_key::LocatedKey;
 use crate::state::Gateway;
 
-/// A key stays for this long, in which a client that has aborted an upload often starts the next.
-const RETURN_DELAY: Duration = Duration::from_secs(1);
-const RETURN_CONCURRENCY: usize = 8;
+/// A return takes three times as long as a deletion, of which each DeleteObjects runs 32 at a time.
+const RETURN_CONCURRENCY: usize = 256;
 
 impl Gateway {
     /// Returns the keys that this node has emptied, until the node stops.
     pub async fn run_key_returns(self: Arc<Self>) {
-        let worker = self.cluster.workers.register_worker("key-returns");
-        loop {
-            let mut keys = Vec::new();
-            for set in self.cluster.list_sets() {
-                keys.extend(set.take_emptied_keys().into_iter().map(|key| (set.clone(), key)));
+        let (gateway, worker) = (&self, &self.cluster.workers.register_worker("key-returns"));
+        let keys = stream::repeat(()).then(|()| self.cluster.get_emptied_keys().pop_key());
+        let return_key = |key| async move {
+            if let Some(key) = key {
+                worker.track_step(Box::pin(gateway.return_or_requeue_key(key))).await;
             }
-            sleep(RETURN_DELAY).await;
-            let mut returns = stream::iter(keys)
-                .map(|(owner, key)| self.return_or_requeue_key(owner, key))
-                .buffer_unordered(RETURN_CONCURRENCY);
-            while worker.track_step(returns.next()).await.is_some() {}
             worker.record_success();
-        }
+        };
+        keys.for_each_concurrent(RETURN_CONCURRENCY, return_key).await;
     }
 
     /// A failure is no problem of the worker: status already reports the unavailable or full set.
-    async fn return_or_requeue_key(&self, owner: SetClient, key: ObjectKey) {
+    async fn return_or_requeue_key(&self, key: ObjectKey) {
         let home = self.locate_home(&key);
         // A released key cannot be used until its home has taken it back.
         let result = match home.set.check_known_quorum() {
@@ -48,7 +40,7 @@ impl Gateway {
             error => error,
         };
         if result.is_err_and(|error| error.is_transient() || error == StoreError::OutcomeUnknown) {
-            owner.record_emptied_key(key);
+            self.cluster.get_emptied_keys().push_key(key);
         }
     }
 

@@ -45,8 +45,9 @@ impl MaintainedReplica {
         let (mut after, mut result) = (None, Ok(()));
         loop {
             let mut started = Instant::now();
-            let uploads =
+            let (uploads, listing_result) =
                 worker.track_step(self.disk.list_uploads(after, PAGE_LENGTH.get())).await?;
+            result = result.and(listing_result.map_err(SweepError::from));
             for &upload in &uploads {
                 match worker.track_step(self.sweep_upload(upload)).await {
                     Err(error @ SweepError::Store(StoreError::NoQuorum { .. })) => {

@@ -4,6 +4,8 @@
 //! the shard that it still has, and needs no free space. The others are rebuilt.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use barrow_disk::Inventory;
 use barrow_protocol::StoreError;
@@ -19,9 +21,10 @@ use barrow_types::{
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::old_files::OldFiles;
+use super::old_files::{OldFiles, OldInventories};
 use super::old_member::OldMember;
 
 /// Enough to keep the old and the new disks busy at the same time.
@@ -36,7 +39,9 @@ pub(super) struct ObjectFiles<'a> {
     encoded_manifest: Bytes,
     parts: Vec<PartInfo>,
     current: BTreeMap<MemberIndex, Inventory>,
-    old: Vec<(&'a OldMember<'a>, Inventory)>,
+    old: OldInventories<'a>,
+    /// [`ShardSource::is_straggler`] by the location of the disk.
+    stragglers: Mutex<BTreeMap<String, Arc<AtomicBool>>>,
 }
 
 pub(super) enum FileSearch<'a> {
@@ -63,24 +68,31 @@ impl<'a> ObjectFiles<'a> {
             None => return confirm_absence(old_files, set, MemberSet::EMPTY, silent),
         };
         let (parts, old) = (Manifest::from_bytes(&encoded_manifest)?.parts, Vec::new());
-        let mut files = Self { set, upload, old_files, encoded_manifest, parts, current, old };
+        let stragglers = Mutex::default();
+        let mut files =
+            Self { set, upload, old_files, encoded_manifest, parts, current, old, stragglers };
         if manifest_count >= WRITE_QUORUM
             && files.parts.iter().all(|part| files.list_holders(part).len() >= WRITE_QUORUM)
         {
             return Ok(FileSearch::Complete);
         }
-        files.old = old_files.list_inventories().await;
-        let list_members = |part: &PartInfo| {
-            let old_members = files.list_sources(part).into_iter().map(|it| it.disk.member);
-            files.list_live_sources(part) | old_members.collect()
-        };
-        let nonempty_parts = files.parts.iter().filter(|part| part.size > 0);
-        match nonempty_parts.map(list_members).min_by_key(|members| members.len()) {
-            Some(members) if members.len() < READ_QUORUM => {
-                confirm_absence(old_files, set, members, silent)
-            }
-            _ => Ok(FileSearch::Recoverable(files)),
+        let is_enough = |old: &_| files.find_missing_part_members(old).is_none();
+        files.old = old_files.list_inventories(is_enough).await;
+        match files.find_missing_part_members(&files.old) {
+            Some(members) => confirm_absence(old_files, set, members, silent),
+            None => Ok(FileSearch::Recoverable(files)),
         }
+    }
+
+    /// Returns the members that have the rarest part, in the set or in `old`, if they are fewer than 8.
+    fn find_missing_part_members(&self, old: &OldInventories<'_>) -> Option<MemberSet> {
+        let list_members = |part: &PartInfo| {
+            let old_sources = old.iter().filter(|(_, inventory)| has_blocks(inventory, part));
+            self.list_live_sources(part) | old_sources.map(|(it, _)| it.disk.member).collect()
+        };
+        let nonempty_parts = self.parts.iter().filter(|part| part.size > 0);
+        let members = nonempty_parts.map(list_members).min_by_key(|members| members.len());
+        members.filter(|members| members.len() < READ_QUORUM)
     }
 
     /// Copies parts until `deadline`, and returns the bytes of those that remain. If none does, the
@@ -139,17 +151,18 @@ impl<'a> ObjectFiles<'a> {
 
     async fn copy_part(&self, part: &PartInfo) -> Result<(), StoreError> {
         let (old_sources, live_sources) = (self.list_sources(part), self.list_live_sources(part));
-        let old_shards = old_sources.iter().map(|&source| ShardSource {
-            member: source.disk.member,
-            read_range: Some(self.create_range_reader(source, part)),
-        });
-        let live_shards =
-            live_sources.iter().map(|member| ShardSource { member, read_range: None });
-        let sources = old_shards.chain(live_shards).collect();
-        let salvage = PartSalvage::new(self.set, self.upload, part, sources);
-        let result = self.store_shards(part, &salvage, &old_sources).await;
         let mut locations = Vec::from_iter(old_sources.iter().map(|it| it.describe_location()));
         locations.extend(self.set.describe_members(live_sources));
+        let old_readers = old_sources
+            .iter()
+            .map(|&it| (it.disk.member, Some(self.create_range_reader(it, part))));
+        let readers = old_readers.chain(live_sources.iter().map(|member| (member, None)));
+        let sources = readers.zip(locations.clone()).map(|((member, read_range), location)| {
+            let is_straggler = self.stragglers.lock().entry(location).or_default().clone();
+            ShardSource { member, read_range, is_straggler }
+        });
+        let salvage = PartSalvage::new(self.set, self.upload, part, sources.collect());
+        let result = self.store_shards(part, &salvage, &old_sources).await;
         for (index, reason) in salvage.get_defects() {
             let name = format!("the shard of part {}", part.number);
             self.old_files.record_skipped_file(&name, &locations[index], &reason);

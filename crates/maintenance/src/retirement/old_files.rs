@@ -5,13 +5,17 @@ use std::collections::BTreeSet;
 use barrow_disk::{DiskError, DiskResult, Inventory};
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{ListOldFiles, OldDisk, ReadOldManifest};
+use barrow_set_client::PartSalvage;
 use barrow_types::{ManifestHash, UploadRef};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::old_member::OldMember;
 use super::old_set::OldSet;
+
+pub(super) type OldInventories<'a> = Vec<(&'a OldMember<'a>, Inventory)>;
 
 pub(super) struct OldFiles<'a> {
     old_set: &'a OldSet<'a>,
@@ -31,9 +35,10 @@ impl<'a> OldFiles<'a> {
 
     /// Returns whether any old disk has a shard of the upload, or may have one.
     pub async fn has_shards(&self) -> bool {
-        let inventories = self.list_inventories().await;
-        inventories.iter().any(|(_, it)| !it.committed.is_empty() || !it.corrupt.is_empty())
-            || self.has_skipped_files()
+        let has_shard = |inventories: &OldInventories<'_>| {
+            inventories.iter().any(|(_, it)| !it.committed.is_empty() || !it.corrupt.is_empty())
+        };
+        has_shard(&self.list_inventories(has_shard).await) || self.has_skipped_files()
     }
 
     pub fn has_skipped_files(&self) -> bool {
@@ -63,19 +68,45 @@ impl<'a> OldFiles<'a> {
 
     pub async fn read_manifest(&self, hash: ManifestHash) -> Option<Bytes> {
         let create_call = |disk| ReadOldManifest { disk, upload: self.upload, hash };
+        let mut reads = FuturesUnordered::new();
         for member in &self.old_set.members {
-            if let Some(manifest) = self.read_file(member, "the manifest", create_call).await {
+            reads.push(self.read_file(member, "the manifest", create_call));
+            if let Ok(Some(Some(manifest))) =
+                timeout(PartSalvage::STRAGGLER_TIMEOUT, reads.next()).await
+            {
                 return Some(manifest);
             }
         }
-        None
+        reads.filter_map(std::future::ready).next().await
     }
 
-    pub async fn list_inventories(&self) -> Vec<(&'a OldMember<'a>, Inventory)> {
+    /// Skips the disks that lag behind inventories which satisfy `is_enough`.
+    pub async fn list_inventories(
+        &self,
+        is_enough: impl Fn(&OldInventories<'a>) -> bool,
+    ) -> OldInventories<'a> {
+        let (members, name) = (&self.old_set.members, "the directory");
         let create_call = |disk| ListOldFiles { disk, upload: self.upload };
-        let list_files = |member: &'a OldMember<'a>| async move {
-            Some((member, self.read_file(member, "the directory", create_call).await?))
+        let list_files = |index: usize| async move {
+            (index, self.read_file(&members[index], name, create_call).await)
         };
-        join_all(self.old_set.members.iter().map(list_files)).await.into_iter().flatten().collect()
+        let mut listings: FuturesUnordered<_> = (0..members.len()).map(list_files).collect();
+        let (mut unanswered, mut inventories) = (BTreeSet::from_iter(0..members.len()), Vec::new());
+        loop {
+            match timeout(PartSalvage::STRAGGLER_TIMEOUT, listings.next()).await {
+                Ok(Some((index, inventory))) => {
+                    unanswered.remove(&index);
+                    inventories.extend(inventory.map(|it| (&members[index], it)));
+                }
+                Err(_) if !is_enough(&inventories) => {}
+                Ok(None) | Err(_) => break,
+            }
+        }
+        for index in unanswered {
+            let location = members[index].describe_location();
+            self.record_skipped_file(name, &location, "it was not listed in time");
+        }
+        inventories.sort_by_key(|&(member, _)| &member.disk);
+        inventories
     }
 }

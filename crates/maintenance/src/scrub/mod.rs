@@ -23,6 +23,7 @@ use crate::maintained::MaintainedReplica;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const LISTING_ATTEMPT_COUNT: usize = 3;
 const PAGE_SIZE: Limit<usize> = Limit::new(4096, 2);
 /// With 3% of a busy disk, the shard of a larger part can take minutes without being stuck.
 const MAX_TRACKED_PART_SIZE: u64 = 256 << 20;
@@ -76,6 +77,7 @@ struct Pass {
     /// `None` before the first attempt.
     has_verified_root_files: Option<bool>,
     has_skipped_files: bool,
+    failed_listing_count: usize,
 }
 
 impl Scrub {
@@ -128,7 +130,7 @@ impl Scrub {
             get_past_timestamp(&self.replica, config.get_interval().mul_f64(share));
         let started_at = *self.pass.started_at.get_or_insert(estimated_start);
         loop {
-            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
+            let uploads = self.list_readable_uploads(after).await?;
             if uploads.is_empty() {
                 if self.pass.has_verified_root_files != Some(true) {
                     self.replica.disk.scrub_root_files().await?;
@@ -155,6 +157,24 @@ impl Scrub {
         }
     }
 
+    /// Omits the uploads of a directory that keeps failing on a working device.
+    async fn list_readable_uploads(
+        &mut self,
+        after: Option<UploadRef>,
+    ) -> DiskResult<Vec<UploadRef>> {
+        let (uploads, result) = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
+        if let Err(error) = result {
+            self.replica.disk.check_device().await?;
+            self.pass.failed_listing_count += 1;
+            if self.pass.failed_listing_count < LISTING_ATTEMPT_COUNT {
+                return Err(error);
+            }
+            self.pass.has_skipped_files = true;
+        }
+        self.pass.failed_listing_count = 0;
+        Ok(uploads)
+    }
+
     /// One damaged file or directory must not stop the pass. Fails if `error` is the whole disk's.
     async fn skip_file(&mut self, upload: UploadRef, error: DiskError) -> DiskResult<()> {
         if matches!(error, DiskError::NotServing(_) | DiskError::Stalled | DiskError::Overloaded) {
@@ -170,7 +190,7 @@ impl Scrub {
     async fn count_uploads(&self, last_verified: Option<UploadRef>) -> DiskResult<(usize, usize)> {
         let (mut verified_count, mut upload_count, mut after) = (0, 0, None);
         loop {
-            let uploads = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
+            let (uploads, _) = self.replica.disk.list_uploads(after, PAGE_SIZE.get()).await?;
             verified_count += uploads.partition_point(|&upload| Some(upload) <= last_verified);
             upload_count += uploads.len();
             if uploads.len() < PAGE_SIZE.get() {

@@ -2,7 +2,7 @@
 
 use barrow_consensus::Payload;
 use barrow_erasure::PartLayout;
-use barrow_types::{MemberSet, ObjectData, ObjectInfo, RegisterId};
+use barrow_types::{MemberSet, ObjectData, ObjectInfo, READ_QUORUM, RegisterId};
 
 use super::bucket::BucketRecord;
 use super::key::{KeyRecord, Ownership};
@@ -18,6 +18,10 @@ pub enum SpaceDemand {
     Forward,
     /// An inline object, a bucket or a new register. A full set accepts it until its reserve is low.
     Optional,
+    /// The first register of a noncurrent version. Once the reserve is low, the key's record keeps the version.
+    VersionRegister,
+    /// A delete marker that frees nothing, above an object whose shards have `shard_size` bytes.
+    DeleteMarker { shard_size: u64 },
     /// An upload or tags. A full set refuses it.
     NewData,
     /// Publishes a PutObject. The members outside `holders` must have room for a shard of `size`.
@@ -45,6 +49,10 @@ impl SpaceDemand {
                 let size = PartLayout::new(*size).get_shard_length();
                 Self::Shards { size, holders: holders.get_members() }
             }
+            (hidden, None) if adds_delete_marker(previous, record) => {
+                let size = hidden.map_or(0, |object| object.size);
+                Self::DeleteMarker { shard_size: size / READ_QUORUM as u64 }
+            }
             // Even a change without any effect creates the register.
             _ if *previous == KeyRecord::default() => match record.get_ownership() {
                 Ownership::Forwarded(_) => Self::Forward,
@@ -64,11 +72,25 @@ impl SpaceDemand {
     }
 }
 
+/// Returns whether a new version, which is no object, has made the current one of `previous` noncurrent.
+fn adds_delete_marker(previous: &KeyRecord, record: &KeyRecord) -> bool {
+    let Some(label) = previous.get_current_label() else { return false };
+    let mut versions = record.get_updates().iter().filter_map(|update| update.version.as_ref());
+    versions.any(|version| version.label == *label && version.replaced.is_some())
+}
+
 /// Returns whether `payload` is needed to delete a version or to revoke an access key. A key's record
 /// grows by the inline object or attributes of a version that becomes current or loses its legal hold.
 pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payload) -> bool {
     // A set has one of each, and no client can make it grow without a bound.
     if [EXPIRY_REGISTER, CLOCK_REGISTER, REVOCATIONS_REGISTER].contains(&id) {
+        return true;
+    }
+    // A refused change of settings would stay pending, and block every later change of the rules.
+    let is_bucket = |record: BucketRecord| {
+        record.get_bucket().is_some_and(|bucket| RegisterId::for_bucket(&bucket.name) == id)
+    };
+    if decode_record(previous).is_ok_and(is_bucket) {
         return true;
     }
     let decode_key_record = |payload| {

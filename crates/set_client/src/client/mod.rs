@@ -3,7 +3,6 @@
 pub(crate) mod load;
 pub(crate) mod observations;
 
-use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,7 +17,7 @@ use barrow_protocol::envelope::{
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
 use barrow_types::version::NodeVersions;
-use barrow_types::{DiskId, MemberIndex, MemberSet, ObjectKey, SET_SIZE, SetGeneration, SetId};
+use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
@@ -50,8 +49,6 @@ pub struct SetState {
     /// Until when the members are assumed to have ample space.
     pub ample_space_until: Mutex<Option<Instant>>,
     pub(crate) clock: Mutex<ClockState>,
-    /// The keys of other homes that this node has emptied on this set, and not yet returned.
-    pub(crate) emptied_keys: Mutex<BTreeSet<ObjectKey>>,
     pub(crate) read_batches: ReadBatches,
     nodes: NodeClient,
     member_names: [String; SET_SIZE],
@@ -108,7 +105,6 @@ impl SetClient {
             resources,
             ample_space_until: Mutex::default(),
             clock: Mutex::default(),
-            emptied_keys: Mutex::default(),
             read_batches: ReadBatches::default(),
             nodes,
             member_names,

@@ -29,6 +29,7 @@ use crate::error::CallError;
 use crate::nodes::NodeClient;
 use crate::peer_clocks::PeerClocks;
 use crate::resources::Resources;
+use crate::resources::emptied_keys::EmptiedKeys;
 
 pub struct ClusterOptions {
     pub node: NodeId,
@@ -178,5 +179,9 @@ impl Cluster {
     /// Waits until no shard of a part that this node has acknowledged is still being written.
     pub async fn finish_background_writes(&self) {
         self.resources.background_writes.closed().await;
+    }
+
+    pub fn get_emptied_keys(&self) -> &EmptiedKeys {
+        &self.resources.emptied_keys
     }
 }

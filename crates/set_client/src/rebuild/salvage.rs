@@ -2,6 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use barrow_disk::IoClass;
 use barrow_protocol::StoreError;
@@ -9,7 +13,9 @@ use barrow_protocol::messages::WriteRebuiltShard;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::LARGE_WINDOW_BYTES;
 use super::diagnosis::{create_undecodable_error, find_difference};
@@ -28,6 +34,8 @@ pub struct ShardSource<'a> {
     pub member: MemberIndex,
     /// `None` for the copy on the set's own disk.
     pub read_range: Option<RangeReader<'a>>,
+    /// Set while the disk is read only for blocks that the others lack. Several parts may share it.
+    pub is_straggler: Arc<AtomicBool>,
 }
 
 /// The salvage of one part. It identifies a source by its index in `sources`.
@@ -40,6 +48,9 @@ pub struct PartSalvage<'a> {
 }
 
 impl<'a> PartSalvage<'a> {
+    /// How long a salvage waits for a disk that it may not need.
+    pub const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(5);
+
     pub fn new(
         set: &'a SetClient,
         upload: UploadRef,
@@ -87,11 +98,15 @@ impl<'a> PartSalvage<'a> {
         let mut remainder = Some(self.whole_part.clone());
         while let Some(mut window) = remainder.filter(|window| !window.range.is_empty()) {
             remainder = window.split_off(LARGE_WINDOW_BYTES);
-            let shards = join_all((0..self.sources.len()).map(|it| self.read_shard(it, &window)));
-            let shards = shards.await;
+            let shards = match excluded {
+                None => self.read_without_stragglers(&window).await,
+                Some(_) => {
+                    join_all((0..self.sources.len()).map(|it| self.read_shard(it, &window))).await
+                }
+            };
             for stripe in Vec::from_iter(window.split_stripes()) {
                 send_blocks(&mut writers, &unsent).await;
-                let blocks = self.read_blocks(&window, &shards, &stripe).await;
+                let blocks = self.read_blocks(&window, &shards, &stripe, excluded).await;
                 let mut data_blocks = self.select_blocks(&stripe, &blocks, excluded)?;
                 if excluded.is_some() {
                     let wrong = locate_wrong_blocks(&stripe, &data_blocks, MemberSet::EMPTY);
@@ -118,9 +133,36 @@ impl<'a> PartSalvage<'a> {
         Ok(Some(RebuiltShardWriter::wait_for_commits(writers).await))
     }
 
+    /// Like [`Self::read_shard`] for each source, but omits those that lag behind 8 members.
+    async fn read_without_stragglers(&self, window: &Window) -> Vec<Option<Bytes>> {
+        let mut shards = vec![None; self.sources.len()];
+        let mut unanswered = BTreeSet::from_iter(0..shards.len());
+        let mut reads: FuturesUnordered<_> = (0..shards.len())
+            .filter(|&index| !self.sources[index].is_straggler.load(Relaxed))
+            .map(|index| async move { (index, self.read_shard(index, window).await) })
+            .collect();
+        let mut respondents = MemberSet::EMPTY;
+        loop {
+            match timeout(Self::STRAGGLER_TIMEOUT, reads.next()).await {
+                Ok(Some((index, shard))) => {
+                    shards[index] = shard;
+                    unanswered.remove(&index);
+                    respondents.insert(self.sources[index].member);
+                }
+                Err(_) if respondents.len() < READ_QUORUM => {}
+                Ok(None) | Err(_) => break,
+            }
+        }
+        for index in unanswered {
+            self.sources[index].is_straggler.store(true, Relaxed);
+            self.record_defect(index, "its disk has not finished a read in time".into());
+        }
+        shards
+    }
+
     /// Returns the unverified blocks of `window` in the source `index`.
     async fn read_shard(&self, index: usize, window: &Window) -> Option<Bytes> {
-        let ShardSource { member, read_range } = &self.sources[index];
+        let ShardSource { member, read_range, is_straggler } = &self.sources[index];
         let result = match read_range {
             Some(read_range) => read_range(window.get_shard_range()).await,
             None => {
@@ -129,7 +171,10 @@ impl<'a> PartSalvage<'a> {
             }
         };
         match result {
-            Ok(bytes) if bytes.len() == window.get_shard_length() => return Some(bytes),
+            Ok(bytes) if bytes.len() == window.get_shard_length() => {
+                is_straggler.store(false, Relaxed);
+                return Some(bytes);
+            }
             Ok(_) => self.record_defect(index, "it is truncated".into()),
             Err(reason) => self.record_defect(index, reason),
         }
@@ -143,6 +188,7 @@ impl<'a> PartSalvage<'a> {
         window: &Window,
         shards: &[Option<Bytes>],
         stripe: &Window,
+        excluded: Option<usize>,
     ) -> BTreeMap<usize, Bytes> {
         let offset = (stripe.get_shard_range().start - window.get_shard_range().start) as usize;
         let extract_block = |(index, shard): (usize, &Option<Bytes>)| {
@@ -156,7 +202,12 @@ impl<'a> PartSalvage<'a> {
                 self.verify_block(index, stripe, self.read_shard(index, stripe).await?)
             };
             let unread = (0..shards.len()).filter(|&index| shards[index].is_none());
-            blocks.extend(join_all(unread.map(read_block)).await.into_iter().flatten());
+            let mut reads: FuturesUnordered<_> = unread.map(read_block).collect();
+            while (excluded.is_some() || self.select_blocks(stripe, &blocks, None).is_err())
+                && let Some(block) = reads.next().await
+            {
+                blocks.extend(block);
+            }
         }
         blocks
     }

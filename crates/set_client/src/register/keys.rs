@@ -1,7 +1,5 @@
 //! Changes of a key's record, which can make files garbage.
 
-use std::collections::BTreeSet;
-
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReleaseFiles;
@@ -9,9 +7,6 @@ use barrow_protocol::records::{FileOwners, KeyError, KeyRecord, ManifestReceipts
 use barrow_types::{MemberSet, ObjectKey, RegisterId, UploadRef};
 
 use crate::client::SetClient;
-
-/// Bounds the memory of a node that cannot reach the homes. Further keys stay on their owner.
-const MAX_EMPTIED_KEYS: usize = 1024;
 
 impl SetClient {
     /// Commits `change`, and then tells the members which files it has made garbage. It does not
@@ -55,7 +50,7 @@ impl SetClient {
             .change_register_with_fence(register, fence.cloned(), change_and_list_releases)
             .await?;
         if let Some(key) = emptied_key {
-            self.record_emptied_key(key);
+            self.resources.emptied_keys.push_key(key);
         }
         if !release.releases.is_empty() {
             drop(self.call_members(MemberSet::ALL, &release));
@@ -64,18 +59,6 @@ impl SetClient {
             self.flush_updates(register, key, updates).await;
         }
         Ok(result)
-    }
-
-    /// Queues `key`, which this set owns and which is empty, for its return to its home.
-    pub fn record_emptied_key(&self, key: ObjectKey) {
-        let mut keys = self.emptied_keys.lock();
-        if keys.len() < MAX_EMPTIED_KEYS {
-            keys.insert(key);
-        }
-    }
-
-    pub fn take_emptied_keys(&self) -> BTreeSet<ObjectKey> {
-        std::mem::take(&mut self.emptied_keys.lock())
     }
 
     /// Like [`Self::record_holders`], for a noncurrent version.

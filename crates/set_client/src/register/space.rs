@@ -57,6 +57,10 @@ impl SetClient {
             // A reset cannot finish without the buckets and the logs of deletions.
             SpaceDemand::Optional if is_pending => report.is_reserve_critical(),
             SpaceDemand::Optional => report.is_reserve_low(),
+            // Before cluster version 3, nothing counts, repairs or expires an unflushed version.
+            SpaceDemand::VersionRegister if is_pending || self.get_write_version() < 3 => false,
+            SpaceDemand::VersionRegister => report.is_reserve_low(),
+            SpaceDemand::DeleteMarker { shard_size } => !report.has_room_for_marker(shard_size),
             SpaceDemand::NewData => report.is_full,
             SpaceDemand::Shards { size, holders } => {
                 !holders.contains(*member) && !report.has_room(size)

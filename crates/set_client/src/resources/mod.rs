@@ -1,5 +1,6 @@
 //! What the clients of all sets share, so that a node's memory does not grow with their number.
 
+pub(crate) mod emptied_keys;
 pub(crate) mod manifest_cache;
 pub(crate) mod part_tasks;
 pub(crate) mod proposer_locks;
@@ -16,6 +17,7 @@ use barrow_types::{DiskId, MemberSet, PartNumber, SetId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
+use self::emptied_keys::EmptiedKeys;
 use self::manifest_cache::ManifestCache;
 use self::part_tasks::PartTasks;
 use self::proposer_locks::ProposerLocks;
@@ -34,6 +36,7 @@ pub struct Resources {
     pub(crate) retirements_loaded: SetOnce<()>,
     /// The successors that a reset has yet to activate.
     pub(crate) pending_sets: Mutex<BTreeSet<SetId>>,
+    pub emptied_keys: EmptiedKeys,
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
     pub contended_registers: ContendedRegisters,
@@ -59,6 +62,7 @@ impl Resources {
         Self {
             retirements_loaded: SetOnce::new(),
             pending_sets: Mutex::default(),
+            emptied_keys: EmptiedKeys::default(),
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
             contended_registers: ContendedRegisters::default(),

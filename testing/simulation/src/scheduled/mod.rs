@@ -16,6 +16,7 @@ mod interrupted_repair;
 mod listing;
 mod parts;
 mod pause;
+mod placement;
 mod publication;
 mod read_only_disks;
 mod reads;
@@ -25,6 +26,7 @@ mod resets;
 mod status;
 mod timeouts;
 mod undecodable_parts;
+mod unreadable_directories;
 mod upgrade;
 mod upload_clocks;
 

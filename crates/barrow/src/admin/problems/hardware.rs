@@ -126,6 +126,10 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
     let fullness = format_fullness(disk.available_bytes, disk.total_bytes);
     let used_fraction = compute_used_fraction(disk.available_bytes, disk.total_bytes);
     let (severity, condition, cause, next_step) = match disk.state {
+        DiskState::Failed if is_access_denied(disk) => {
+            let next_step = "Make the user of the barrow service the owner of this path.";
+            (Warning, &*state, String::new(), next_step)
+        }
         DiskState::Failed => {
             (Warning, &*state, "it returns I/O errors".into(), choose_advice(set, REPLACE_DISK))
         }
@@ -194,6 +198,10 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
     Some(Problem::new(severity, &disk.id, condition, cause, next_step))
 }
 
+fn is_access_denied(disk: &DiskStatus) -> bool {
+    disk.error.as_ref().is_some_and(|error| error.contains("Permission denied"))
+}
+
 fn list_worker_problems(disk: &DiskStatus) -> impl Iterator<Item = Problem> {
     // The disk's own problem already has the error of a failing catch-up.
     let workers = disk.workers.iter().filter(|it| !it.is_failing || it.last_error != disk.error);
@@ -214,4 +222,23 @@ fn find_worker_problem(owner: &str, worker: &WorkerStatus) -> Option<Problem> {
         let next_step = "Solve the other problems first. The work is retried.";
         Problem::new(Notice, subject, "failing", cause, next_step)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_disk::DiskError;
+    use barrow_types::SetId;
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn disk_that_denies_access_needs_no_replacement() {
+        for (errno, expected) in [(Errno::ACCESS, true), (Errno::IO, false)] {
+            let error = DiskError::from(std::io::Error::from(errno)).to_string();
+            let disk = DiskStatus::new("node0/disk0", SetId(0), DiskState::Failed, Some(error));
+            let problem = find_disk_problem(&disk, None).unwrap();
+            assert_eq!(problem.next_step.contains("the owner"), expected);
+        }
+    }
 }

@@ -12,6 +12,7 @@ use barrow_types::encoding::{DecodeError, Versioned};
 
 use self::label::update_label_at_opening;
 use crate::bad_sectors::read_around_bad_sectors;
+use crate::disk::temporary::TemporaryFiles;
 use crate::disk::uploads::{DamageRecord, FailedReadRecord, UndecodableRecord};
 use crate::error::{is_out_of_space, is_read_only};
 use crate::files::{
@@ -119,6 +120,7 @@ pub fn prepare_volume(
     file_system: &dyn FileSystem,
     token: &str,
     label: Option<&Label>,
+    temporary_files: &TemporaryFiles,
 ) -> DiskResult<()> {
     let names = file_system.list_directory("")?;
     if label.is_none() || !names.iter().any(|name| name == UPLOADS_DIRECTORY) {
@@ -133,9 +135,8 @@ pub fn prepare_volume(
     }
     create_if_missing(file_system, UPLOADS_DIRECTORY)?;
     create_if_missing(file_system, TEMPORARY_DIRECTORY)?;
-    for name in file_system.list_directory(TEMPORARY_DIRECTORY)? {
-        remove_if_present(file_system, &format!("{TEMPORARY_DIRECTORY}/{name}"))?;
-    }
+    // A bad sector in this directory must not make the shards unreadable.
+    _ = temporary_files.remove_stale_files(file_system, || Ok(()));
     // Without a free inode, the new label needs that of the previous token.
     if let Some(label) = label {
         update_label_at_opening(file_system, label)?;

@@ -52,21 +52,25 @@ impl Disk {
     }
 
     /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.
+    /// It skips the directories in `uploads/` that cannot be listed, and also returns their error.
     pub async fn list_uploads(
         &self,
         after: Option<UploadRef>,
         limit: usize,
-    ) -> DiskResult<Vec<UploadRef>> {
+    ) -> DiskResult<(Vec<UploadRef>, DiskResult<()>)> {
         self.run_job(IoClass::Metadata, move |_, file_system| {
             let names = file_system.list_directory(UPLOADS_DIRECTORY)?;
             let mut prefixes: Vec<u8> =
                 names.iter().filter_map(|name| u8::from_str_radix(name, 16).ok()).collect();
             prefixes.retain(|&prefix| after.is_none_or(|after| prefix >= after.register.0[0]));
             prefixes.sort_unstable();
-            let mut uploads = Vec::new();
+            let (mut uploads, mut result) = (Vec::new(), Ok(()));
             for prefix in prefixes {
                 let listing = file_system.list_directory(&get_prefix_path(prefix));
-                let names = ignore_error(ErrorKind::NotFound, listing)?.unwrap_or_default();
+                let listing = ignore_error(ErrorKind::NotFound, listing);
+                let Ok(Some(names)) = listing.map_err(|error| result = Err(error.into())) else {
+                    continue;
+                };
                 let parsed = names.iter().filter_map(|name| parse_upload_name(name));
                 uploads.extend(parsed.filter(|&upload| Some(upload) > after));
                 if uploads.len() >= limit {
@@ -75,7 +79,7 @@ impl Disk {
             }
             uploads.sort_unstable();
             uploads.truncate(limit);
-            Ok(uploads)
+            Ok((uploads, result))
         })
         .await
     }

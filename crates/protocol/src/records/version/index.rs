@@ -21,6 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Version, VersionLabel, VersionRecord};
+use crate::records::SpaceDemand;
 use crate::records::index::{ALL_OBJECTS_SCOPE, ObjectSummary};
 use crate::records::invariants::Invariants;
 use crate::records::key::KeyRecord;
@@ -188,6 +189,13 @@ impl RegisterRecord for VersionRecord {
             entries.push(create_object_entry(&self.key, label, "", Some(object)));
         }
         entries
+    }
+
+    fn get_space_demand(&self, previous: &Self) -> SpaceDemand {
+        match (&previous.version, &self.version) {
+            (None, Some(_)) => SpaceDemand::VersionRegister,
+            _ => SpaceDemand::Essential,
+        }
     }
 
     fn check_transition(&self, previous: &Self) -> Invariants {

@@ -1,0 +1,97 @@
+//! Keys that clients see as empty must be free to change their set.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::Propose;
+use barrow_protocol::records::{DeleteRequest, KeyRecord, Ownership};
+use barrow_types::{ObjectKey, RegisterId};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use super::status::Upload;
+use super::{create_upload_on, delay_calls, run_test_with_parameters};
+use crate::checks::full_sets::{SPACE_CHECK_DELAY, fill_set};
+use crate::operations::settings::Setting;
+use crate::workload::Workload;
+use crate::world::{FULL_DRIVE_FREE_BYTES, Parameters};
+
+fn run_without_sweeps(test: impl AsyncFnOnce(&Workload<'_>) -> Result<()>) -> Result<()> {
+    let delay_sweeps =
+        |it: &mut Parameters| it.config.garbage.sweep_interval = Duration::from_hours(24);
+    run_test_with_parameters(1, &[(12, 2)], delay_sweeps, test)
+}
+
+#[test]
+fn interrupted_put_does_not_keep_its_key_on_a_full_set() -> Result<()> {
+    run_without_sweeps(async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let (node, now) = (world.nodes[1], world.get_timestamp());
+        let gateway = world.get_endpoint(node).node.gateway.clone();
+        let begin = |it: &mut KeyRecord| it.begin_put(key, 1, now, node, &Default::default());
+        let (owner, result) = gateway.change_key(key, begin).await?;
+        ensure!(result.is_ok(), "{result:?}");
+        fill_set(&world.sets[owner.set.id.0 as usize], FULL_DRIVE_FREE_BYTES[0]);
+        sleep(SPACE_CHECK_DELAY).await;
+        Upload::create(workload).await.map(drop)
+    })
+}
+
+#[test]
+fn key_leaves_a_full_set_directly_after_the_deletion_of_its_last_version() -> Result<()> {
+    run_without_sweeps(async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        workload.store_setting(Setting::IsVersioningEnabled(true)).await?;
+        workload.put_version(false).await?;
+        workload.put_version(false).await?;
+        let (node, versions) = (world.nodes[1], workload.list_versions().await?);
+        let gateway = world.get_endpoint(node).node.gateway.clone();
+        let (owner, ()) = gateway.change_key(key, |_| ()).await?;
+        fill_set(&world.sets[owner.set.id.0 as usize], FULL_DRIVE_FREE_BYTES[0]);
+        sleep(SPACE_CHECK_DELAY).await;
+        delay_calls(world, move |sender, call| {
+            (sender == node && call.method == Propose::METHOD).then_some(Duration::from_millis(300))
+        });
+        for version in versions {
+            let version = Some(version.id);
+            let request = DeleteRequest { version, ..Default::default() };
+            gateway.delete_object(key, &request, None).await?;
+        }
+        Upload::create(workload).await.map(drop)
+    })
+}
+
+#[test]
+fn keys_that_are_emptied_in_bulk_all_return_to_their_home() -> Result<()> {
+    run_without_sweeps(async |Workload { world, .. }| {
+        let (node, home) = (world.get_endpoint(world.nodes[0]).node, world.sets[0].id);
+        fill_set(&world.sets[0], FULL_DRIVE_FREE_BYTES[0]);
+        sleep(SPACE_CHECK_DELAY).await;
+        // Until then, the drives of the other set may be catching up.
+        sleep(Duration::from_mins(1)).await;
+        let keys = (0..).map(|index| ObjectKey::new("masters", format!("master{index}")));
+        let has_home = |key: &_| node.cluster.get_map().get_set(RegisterId::for_key(key)) == home;
+        let keys = Vec::from_iter(keys.filter(has_home).take(2200));
+        let mut ids = Vec::new();
+        for keys in keys.chunks(100) {
+            let creations = keys.iter().map(|key| create_upload_on(&node.gateway, key));
+            ids.extend(try_join_all(creations).await?);
+        }
+        for (keys, ids) in keys.chunks(100).zip(ids.chunks(100)) {
+            let aborts = keys.iter().zip(ids).map(|(key, &id)| node.gateway.abort_upload(key, id));
+            try_join_all(aborts).await?;
+        }
+        sleep(Duration::from_secs(2)).await;
+        let set = node.cluster.get_set(home);
+        let mut records = Vec::<KeyRecord>::new();
+        // The last keys have had the least time.
+        for keys in keys.chunks(100).rev() {
+            let reads = keys.iter().map(|key| set.read_register(RegisterId::for_key(key)));
+            records.append(&mut try_join_all(reads).await?);
+        }
+        records.retain(|record| matches!(record.get_ownership(), Ownership::Forwarded(_)));
+        ensure!(records.is_empty(), "{} keys are still forwarded", records.len());
+        Ok(())
+    })
+}
