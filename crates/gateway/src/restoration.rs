@@ -164,7 +164,8 @@ impl Gateway {
         let retired = &self.read_change_pages(&record, retired).await?;
         record.observe_generation(key.set.generation);
         record.detect_earlier_format(retired);
-        let presence = match record.check_presence(retired, key.set.read_clock().await?, &view)? {
+        let now = key.set.read_time_bounds().await?.earliest;
+        let presence = match record.check_presence(retired, now, &view)? {
             VersionPresence::Missing if self.is_bucket_deleted(&key, retired).await? => {
                 VersionPresence::Superseded
             }
@@ -178,9 +179,9 @@ impl Gateway {
         owner: &LocatedKey,
         retired: &RetiredVersion,
     ) -> Result<bool, StoreError> {
-        let (bucket, now) =
-            futures::try_join!(self.read_key_bucket(owner), owner.set.read_clock())?;
-        Ok(retired.is_bucket_deleted(&bucket, now))
+        let (bucket, time) =
+            futures::try_join!(self.read_key_bucket(owner), owner.set.read_time_bounds())?;
+        Ok(retired.is_bucket_deleted(&bucket, time.earliest))
     }
 
     /// Restores a version on `owner`, which is pending. DeleteBucket cannot finish meanwhile.
@@ -243,9 +244,9 @@ impl Gateway {
             let record = &mut owner.read_record().await?;
             let view = &read_view(owner, record, retired).await?;
             let retired = &self.read_change_pages(record, retired).await?;
-            let now = owner.set.read_clock().await?;
+            let time = owner.set.read_time_bounds().await?;
             let restore = |record: &mut KeyRecord| match is_writable(record) {
-                true => record.restore_version(retired, owner.set.id, now, view),
+                true => record.restore_version(retired, owner.set.id, time, view),
                 false => Err(KeyError::BucketUnconfirmed),
             };
             match owner.change_record_idempotently(restore).await? {

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::client::SetClient;
 
 /// The wall clocks are probably right while they are this close to the counted time.
-const TOLERANCE: Duration = Duration::from_mins(5);
+pub(crate) const TOLERANCE: Duration = Duration::from_mins(5);
 /// A smaller jump of the wall clocks cannot be told from late replies.
 const JUMP_TOLERANCE: Duration = Duration::from_secs(5);
 /// A restart of all members loses up to this much of the counted time.
@@ -167,8 +167,8 @@ impl SetClient {
         self.clock.lock().uncounted_seconds
     }
 
-    /// Sets the counted time to that of the wall clocks, unless those differ from `confirmed_time`.
-    /// Returns their time in that case.
+    /// Moves the counted time to the nearer of `confirmed_time` and the wall clocks' time, so that an
+    /// error in one of them shortens no period. Returns the latter instead if they differ by over [`TOLERANCE`].
     pub async fn confirm_clock(
         &self,
         confirmed_time: Timestamp,
@@ -177,8 +177,10 @@ impl SetClient {
         if time.get_distance(confirmed_time) > TOLERANCE {
             return Ok(Err(time));
         }
-        let restart =
-            |counted: ClockRecord, _| ClockRecord { generation: counted.generation + 1, time };
+        let restart = |counted: ClockRecord, _| ClockRecord {
+            generation: counted.generation + 1,
+            time: counted.time.clamp(time.min(confirmed_time), time.max(confirmed_time)),
+        };
         self.change_counted_time(restart).await.map(|_| Ok(()))
     }
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::SetClient;
 use crate::cluster::Cluster;
+use crate::counted_time::TOLERANCE;
 
 /// A later reply is ignored, so this is also the largest error of a reading.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,7 +45,7 @@ impl Reading {
 struct State {
     /// The wall clock of each other node in the last survey.
     readings: BTreeMap<NodeId, Reading>,
-    /// The latest median of any survey without a tie.
+    /// The latest median of any survey without a tie, since the last that the counted time has confirmed.
     agreed_time: Option<Reading>,
     /// During a tie, the latest agreed time of all nodes in the survey.
     tie_breaker: Option<Reading>,
@@ -107,11 +108,15 @@ impl PeerClocks {
         let readings: BTreeMap<_, _> = readings.collect().await;
         let has_answer = !readings.is_empty();
         if has_answer {
+            let counted = set.get_counted_time().time;
+            let confirmed_times =
+                counted.subtract_duration(RESOLUTION)..counted.add_duration(TOLERANCE);
             let mut state = self.state.lock();
             state.readings = readings;
             let now = Instant::now();
             if let Ok(median) = find_median(&state.list_times(self.environment.get_timestamp()))
-                && state.agreed_time.is_none_or(|it| it.extrapolate_time() < median)
+                && (state.agreed_time.is_none_or(|it| it.extrapolate_time() < median)
+                    || confirmed_times.contains(&median))
             {
                 state.agreed_time = Some(Reading(median, now));
             }

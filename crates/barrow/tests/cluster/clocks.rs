@@ -11,17 +11,23 @@ use barrow_testkit::{Cluster, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::outdated_survivors::{replace_other_disks_and_reset, stop_survivors};
+use crate::salvage::check_salvage;
 use crate::{BUCKET, configure_cluster, start_cluster_with};
 
 pub const NODE_COUNT: usize = 3;
 
 pub async fn start_cluster_with_clocks() -> Result<(Cluster, Client)> {
-    let builder = configure_cluster().with_nodes(NODE_COUNT).with_disks_per_node(4);
+    start_nodes_with_clocks(NODE_COUNT).await
+}
+
+async fn start_nodes_with_clocks(node_count: usize) -> Result<(Cluster, Client)> {
+    let builder = configure_cluster().with_nodes(node_count).with_disks_per_node(12 / node_count);
     let builder = builder.with_setting("garbage.sweep_interval", "1s");
     let (mut cluster, client) = start_cluster_with(builder).await?;
-    cluster.kill_nodes(0..NODE_COUNT).await?;
+    cluster.kill_nodes(0..node_count).await?;
     install_clock_files(&mut cluster)?;
-    cluster.start_nodes(0..NODE_COUNT).await?;
+    cluster.start_nodes(0..node_count).await?;
     cluster.wait_until_healthy().await?;
     Ok((cluster, client))
 }
@@ -162,6 +168,26 @@ async fn jump_of_one_of_two_clocks_neither_ends_nor_prolongs_a_presigned_url() -
 }
 
 #[tokio::test]
+async fn corrected_error_of_all_clocks_decides_no_later_tie() -> Result<()> {
+    let (cluster, client) = start_cluster_with_clocks().await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    for offset_hours in [2, 0] {
+        let offset = format!("{offset_hours:+}h");
+        (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, &offset))?;
+        for index in 0..2 {
+            wait_for_url_response(&cluster, index, 2 - offset_hours, &["403 Forbidden"]).await?;
+        }
+    }
+    cluster.kill_node(2).await?;
+    set_clock_offset(&cluster, 1, "+2h")?;
+    wait_until("node 1 finds that its clock is ahead", || async {
+        Ok(cluster.get_node_metrics(1).await?.sum_values("barrow_clock_offset_seconds") > 7000.0)
+    })
+    .await?;
+    wait_for_url_response(&cluster, 1, 0, &["200 OK"]).await
+}
+
+#[tokio::test]
 async fn correction_of_one_of_two_clocks_ends_a_presigned_url() -> Result<()> {
     let cluster = start_cluster_with_two_clocks().await?;
     (0..2).try_for_each(|index| set_clock_offset(&cluster, index, "-2h"))?;
@@ -245,6 +271,8 @@ async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
     // A node keeps its last reading of the clocks for a second.
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_locked(&client, version).await;
+    cluster.run_command(&["admin", "confirm-clock", &format_time(0).to_string()]).await?;
+    assert_locked(&client, version).await;
     cluster.run_command(&["admin", "confirm-clock", &format_time(250).to_string()]).await?;
     Ok(client.delete_version(BUCKET, "master", version).await?)
 }
@@ -285,4 +313,24 @@ async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result
     assert!(error.to_string().contains("differ from the given time"), "{error}");
     confirm_clock(Duration::from_hours(365 * 24)).await?;
     Ok(client.delete_version(BUCKET, "master", &versions[0]).await?)
+}
+
+#[tokio::test]
+async fn salvage_under_wrong_clocks_restores_a_retention() -> Result<()> {
+    let (cluster, client) = &start_nodes_with_clocks(12).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    let version = &client.put_version(BUCKET, "master", "locked").await?;
+    let client = &stop_survivors(cluster).await?;
+    let date = format_time(86_400);
+    let request = Request::for_object(Method::PUT, BUCKET, "master").with_query("retention", "");
+    let document = format!(
+        "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>{date}</RetainUntilDate></Retention>"
+    );
+    client.send(&request.with_body(document)).await?;
+    (1..12).try_for_each(|index| set_clock_offset(cluster, index, "+1y"))?;
+    let old_disks = replace_other_disks_and_reset(cluster).await?;
+    check_salvage(cluster, &old_disks, "--yes", (0, "")).await?;
+    assert_locked(client, version).await;
+    Ok(())
 }

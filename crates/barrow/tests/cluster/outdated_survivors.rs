@@ -24,7 +24,7 @@ const RETENTION: &str = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</Ob
                          </Rule></ObjectLockConfiguration>";
 
 /// Stops the 3 future survivors, and returns a client of another node.
-async fn stop_survivors(cluster: &Cluster) -> Result<Client> {
+pub async fn stop_survivors(cluster: &Cluster) -> Result<Client> {
     cluster.wait_until_healthy().await?;
     cluster.kill_nodes(9..12).await?;
     Ok(cluster.create_node_client(0))
@@ -36,7 +36,7 @@ async fn replace_other_disks(cluster: &Cluster) -> Result<Vec<Disk>> {
     Ok(old_disks)
 }
 
-async fn replace_other_disks_and_reset(cluster: &Cluster) -> Result<Vec<Disk>> {
+pub async fn replace_other_disks_and_reset(cluster: &Cluster) -> Result<Vec<Disk>> {
     let old_disks = replace_other_disks(cluster).await?;
     reset_set(cluster).await?;
     Ok(old_disks)

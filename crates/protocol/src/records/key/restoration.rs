@@ -6,7 +6,7 @@ mod tests;
 mod unconfirmed;
 
 use barrow_types::{
-    ObjectData, ObjectKey, RetentionMode, SetGeneration, SetId, Timestamp, UploadId,
+    ObjectData, ObjectKey, RetentionMode, SetGeneration, SetId, TimeBounds, Timestamp, UploadId,
 };
 
 use super::change_log::VersionChange;
@@ -138,12 +138,13 @@ impl KeyRecord {
         &mut self,
         retired: &RetiredVersion,
         set: SetId,
-        now: Timestamp,
+        time: TimeBounds,
         view: &ArchiveView,
     ) -> Result<VersionPresence, KeyError> {
-        let (presence, label) = self.plan_restoration(retired, now, view)?;
+        let now = time.wall_time;
+        let (presence, label) = self.plan_restoration(retired, time.earliest, view)?;
         if presence == VersionPresence::LockMissing {
-            self.restore_attributes(retired, now, view)?;
+            self.restore_attributes(retired, time, view)?;
         }
         if presence != VersionPresence::Missing {
             return Ok(presence);
@@ -236,16 +237,16 @@ impl KeyRecord {
     fn restore_attributes(
         &mut self,
         retired: &RetiredVersion,
-        now: Timestamp,
+        time: TimeBounds,
         view: &ArchiveView,
     ) -> Result<(), KeyError> {
         let label = retired.version.label;
         if let Some(mut version) = self.find_version(Some(label.get_unique_id()), view)?
-            && let Some(attributes) = self.find_missing_attributes(&version, retired, now)
+            && let Some(attributes) = self.find_missing_attributes(&version, retired, time.earliest)
             && let Some(object) = &mut version.object
         {
             if object.attributes.lock != attributes.lock || self.has_history() {
-                self.restore_history(retired, now);
+                self.restore_history(retired, time.wall_time);
             }
             object.attributes = attributes;
             self.store_changed_version(version, true);

@@ -132,7 +132,8 @@ impl Scenario {
         if self.copied_set == Some(set) || self.has_defect(Defect::ChangesNotLogged) {
             record.observe_generation(SUCCESSOR);
         }
-        let presence = record.restore_version(&retired, SetId(set as u32), Timestamp(0), view);
+        let presence =
+            record.restore_version(&retired, SetId(set as u32), Timestamp(0).into(), view);
         if presence == Ok(VersionPresence::Missing) {
             state.is_restored = true;
             state.has_wrong_answer |= state.is_changed_since_loss;

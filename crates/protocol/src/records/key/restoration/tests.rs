@@ -53,7 +53,7 @@ fn put_object(record: &mut KeyRecord, policy: WritePolicy) -> RetiredVersion {
 fn restore_version(record: &mut KeyRecord, retired: &RetiredVersion) -> VersionPresence {
     let previous = record.clone();
     let presence =
-        record.restore_version(retired, SetId(0), Timestamp(9000), &ArchiveView::default());
+        record.restore_version(retired, SetId(0), Timestamp(9000).into(), &ArchiveView::default());
     assert_eq!(record.check_transition(&previous), Ok(()));
     presence.unwrap()
 }
