@@ -155,16 +155,13 @@ async fn check_signing_order(request: &Request, objects: &[ObjectElement]) -> Re
     };
     let checks = stream::iter(0..objects.len()).map(check_object);
     let results: Vec<Result<bool>> = checks.buffer_unordered(CONCURRENT_DELETIONS).collect().await;
-    // A retry proves that the client is waiting, and so does a connection that has stayed open.
-    let is_confirmed = results.iter().any(|it| matches!(it, Ok(true)))
-        || request.arrival.elapsed() >= KEEP_ALIVE_DELAY;
-    let errors = results.into_iter().filter_map(Result::err);
-    let errors = errors.filter(|error| !is_confirmed && error.get_status().is_server_error());
-    match errors.max_by_key(|error| error.is_stale) {
-        Some(error) if error.is_stale => Err(error),
-        Some(_) => Ok(times),
-        None => Ok(times.with_delivery(Delivery::Confirmed)),
+    // A retry proves that the client is waiting.
+    if results.iter().any(|it| matches!(it, Ok(true))) {
+        return Ok(times.with_delivery(Delivery::Confirmed));
     }
+    // Each deletion repeats the check. After an early 200, only single keys can fail.
+    let stale_error = results.into_iter().filter_map(Result::err).find(|error| error.is_stale);
+    stale_error.filter(|_| request.arrival.elapsed() < KEEP_ALIVE_DELAY).map_or(Ok(times), Err)
 }
 
 /// Fails the whole request if it needs a retry, which no client sends for the error of one key.

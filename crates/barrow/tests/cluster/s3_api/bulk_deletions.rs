@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use barrow_client::Method;
+use barrow_testkit::wait_until;
 
 use super::privileges::build_deletion;
 use super::repeats::RequestExt;
@@ -107,5 +108,26 @@ async fn invalid_version_id_or_a_conditional_header_deletes_nothing() -> Result<
         assert_eq!(get_code(client.send(&deletion).await), "NotImplemented");
     }
     assert_eq!(client.get_object(BUCKET, "object").await?, "content");
+    Ok(())
+}
+
+#[tokio::test]
+async fn delayed_request_deletes_no_object_that_is_written_while_it_runs() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let keys = Vec::from_iter((0..640).map(|index| format!("{index:03}")));
+    let signed_at = SystemTime::now() - Duration::from_mins(1);
+    client.send(&build_request(Method::PUT, "000").with_signing_time(signed_at)).await?;
+    cluster.set_fault("all", "--latency 5ms").await?;
+    let deletion = build_deletion(&Vec::from_iter(keys.iter().map(String::as_str)));
+    let deletion = deletion.with_signing_time(signed_at);
+    let put_last_key = async {
+        wait_until("the first key is deleted", || async {
+            Ok(get_code(client.get_object(BUCKET, "000").await) == "NoSuchKey")
+        })
+        .await?;
+        anyhow::Ok(client.put_object(BUCKET, "639", "later").await?)
+    };
+    tokio::try_join!(async { Ok(client.send_once(&deletion).await?) }, put_last_key)?;
+    assert_eq!(client.get_object(BUCKET, "639").await?, "later");
     Ok(())
 }
