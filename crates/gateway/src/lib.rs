@@ -37,6 +37,7 @@ mod uploads;
 mod versions;
 
 pub use audit::AuditedDeletion;
+pub use buckets::signing_order::{BucketCall, BucketSignature};
 pub use cluster_records::{ClusterRecord, OldRecords, RecordDisk};
 pub use contested_keys::ContestedKey;
 pub use listing::page::{ListEntry, ListPage, ListRequest};

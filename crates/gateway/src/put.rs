@@ -143,6 +143,7 @@ impl Put {
             return self.confirm_repeat(&summary).await;
         };
         let policy = self.gateway.read_policy(&self.key).await?;
+        body.repeat_key_check().await?;
         if Crc64::from_bytes(&content) != crc64 {
             return Err(report_memory_error());
         }
@@ -244,6 +245,9 @@ impl Put {
             Retry::new(&gateway.environment, "publishing the object", CONTENTION_TIMEOUT);
         loop {
             let publish = |record: &mut KeyRecord, starts: &StartVector| {
+                if request.client_left.is_cancelled() && record.find_upload(id).is_some() {
+                    record.check_abandoned_request(request.conditions.request_times)?;
+                }
                 let mut object = object.clone();
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
                     object.data = receipts.build_object_data(starts)?;

@@ -10,6 +10,7 @@ use barrow_types::{
     PartNumber, UploadId, VersionId,
 };
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Debug)]
 pub struct PutRequest {
@@ -23,6 +24,8 @@ pub struct PutRequest {
     pub replaces_identical_object: bool,
     /// Is set once the body has [stalled](barrow_protocol::records::Delivery::Stalled).
     pub has_stalled_body: Arc<AtomicBool>,
+    /// Once it is cancelled, the request publishes only if its key has not changed since it was signed.
+    pub client_left: CancellationToken,
     /// Unless the client can retry, a stale request is applied if it is not dropped within 2 s.
     pub can_resend_body: bool,
     /// Present if the body is a copy of a version of `key` itself.
@@ -51,6 +54,7 @@ impl PutRequest {
             arrival: Instant::now(),
             replaces_identical_object: false,
             has_stalled_body: Arc::default(),
+            client_left: CancellationToken::new(),
             can_resend_body: true,
             source: None,
         }
@@ -85,6 +89,10 @@ pub struct CompleteRequest {
     pub conditions: WriteConditions,
     /// Refuses an upload that is recorded as created by another access key than this one.
     pub required_creator: Option<String>,
+    /// Once it is cancelled, the request publishes only if its key has not changed since it was signed.
+    pub client_left: CancellationToken,
+    /// If the conditions refuse one of its attempts, no other publishes.
+    pub invocation: Option<Invocation>,
     /// The access key of the request. Nothing is published once it is revoked.
     pub signer: Option<String>,
     /// Moves to its secondary pool before any shard is rebuilt.
@@ -104,6 +112,8 @@ impl CompleteRequest {
             expected_checksum_type: None,
             conditions: WriteConditions::default(),
             required_creator: None,
+            client_left: CancellationToken::new(),
+            invocation: None,
             signer: None,
             permit: None,
         }

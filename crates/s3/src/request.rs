@@ -13,6 +13,7 @@ use barrow_set_client::SetClient;
 use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, UploadId, VersionId};
 use http::request::Parts;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::audit::AuditRecord;
 use crate::error::{ErrorCode, Result, S3Error};
@@ -38,6 +39,8 @@ pub(crate) struct Request {
     pub audit: Arc<AuditRecord>,
     /// Is set once the client has sent nothing for so long that it may have given up.
     pub has_stalled_body: Arc<AtomicBool>,
+    /// Is cancelled if the operation is detached, and its client no longer waits.
+    pub client_left: CancellationToken,
     pub isolation: IsolationWatch,
     pub service: Arc<Service>,
 }

@@ -179,6 +179,7 @@ impl Service {
             access_key,
             audit,
             has_stalled_body: Arc::default(),
+            client_left: Default::default(),
             isolation,
             service,
         };

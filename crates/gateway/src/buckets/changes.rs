@@ -15,6 +15,7 @@ use barrow_types::{RegisterId, mark_rare_branch};
 use futures::future::{join_all, try_join_all};
 
 use super::LocatedBucket;
+use super::signing_order::BucketCall;
 use crate::state::Gateway;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -28,14 +29,14 @@ impl Gateway {
     pub async fn change_bucket_settings(
         &self,
         name: &str,
-        invocation: Option<Invocation>,
+        call: impl Into<BucketCall>,
         change: impl Fn(&mut BucketSettings) -> Result<(), BucketError> + Send + Sync,
     ) -> Result<(), StoreError> {
         let decide = |BucketInfo { mut settings, .. }| {
             let result = change(&mut settings);
             std::future::ready(Ok(result.map(|()| BucketChange::Settings(Box::new(settings)))))
         };
-        self.locate_bucket(name).run_change(invocation, decide).await?;
+        self.locate_bucket(name).run_change(call.into(), decide).await?;
         // A new lock or rule should not wait for the members, which also retry after a failure.
         let active_sets = &self.cluster.list_active_sets();
         let uncounted_sets = active_sets.iter().filter(|set| !set.has_counted_time());
@@ -54,7 +55,7 @@ impl LocatedBucket<'_> {
     /// Makes the change that `decide` returns for the current bucket, once for each `invocation`.
     pub(super) async fn run_change<F>(
         &self,
-        invocation: Option<Invocation>,
+        BucketCall { invocation, signature }: BucketCall,
         decide: impl Fn(BucketInfo) -> F,
     ) -> Result<(), StoreError>
     where
@@ -91,6 +92,9 @@ impl LocatedBucket<'_> {
             }
             if !record.has_invocation(invocation) {
                 let decision = decide(&record).await?;
+                // A later change has either passed this check already, or invalidates `record`.
+                let signature = signature.filter(|_| decision.is_ok());
+                Box::pin(self.gateway.check_bucket_order(&self.name, signature)).await?;
                 match decision {
                     Err(refusal) if !is_repeatable => return Err(refusal.into()),
                     _ if must_freeze => {

@@ -5,11 +5,12 @@
 //! other's mark, and ends the other's attempt before it proceeds.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketChange, BucketError, IndexedUpload, Invocation};
+use barrow_protocol::records::{BucketChange, BucketError, IndexedUpload};
 use barrow_types::{ObjectKey, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::LocatedBucket;
+use super::signing_order::BucketCall;
 use crate::state::Gateway;
 use crate::{AuditedDeletion, LocatedKey};
 
@@ -21,7 +22,7 @@ impl Gateway {
     pub async fn delete_bucket(
         &self,
         name: &str,
-        invocation: Option<Invocation>,
+        call: impl Into<BucketCall>,
     ) -> Result<(), StoreError> {
         // Refusing a bucket that is in use must not disturb its writers.
         let decide = |_| async {
@@ -33,7 +34,7 @@ impl Gateway {
             })
         };
         let bucket = self.locate_bucket(name);
-        bucket.run_change(invocation, decide).await?;
+        bucket.run_change(call.into(), decide).await?;
         // Garbage collection aborts the uploads that this misses.
         _ = bucket.abort_uploads_of_deleted_generations().await;
         Ok(())

@@ -7,6 +7,7 @@ mod changes;
 mod creation;
 mod deletion;
 mod reads;
+pub(crate) mod signing_order;
 
 use std::collections::BTreeSet;
 

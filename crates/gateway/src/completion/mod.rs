@@ -93,8 +93,9 @@ impl Completion {
 
     async fn run_epochs(&self) -> Result<PublishedObject, StoreError> {
         let (key, CompleteRequest { upload_id, conditions, .. }) = (&self.key, &self.request);
-        let begin =
-            |record: &mut KeyRecord| record.begin_completion(*upload_id, self.digest, conditions);
+        let begin = |record: &mut KeyRecord| {
+            self.apply_step(record, |it| it.begin_completion(*upload_id, self.digest, conditions))
+        };
         let mut retry =
             Retry::new(&key.set.environment, "completing the upload", CONTENTION_TIMEOUT)
                 .with_min_attempts(MIN_EPOCH_ATTEMPTS);
@@ -114,6 +115,26 @@ impl Completion {
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
+    }
+
+    /// Applies `step`, unless the client may already rely on the failure of this request.
+    fn apply_step<T>(
+        &self,
+        record: &mut KeyRecord,
+        step: impl FnOnce(&mut KeyRecord) -> Result<T, KeyError>,
+    ) -> Result<T, KeyError> {
+        let CompleteRequest { upload_id, invocation, client_left, conditions, .. } = &self.request;
+        if record.find_upload(*upload_id).is_some() {
+            record.find_answer(*invocation).transpose()?;
+            if client_left.is_cancelled() {
+                record.check_abandoned_request(conditions.request_times)?;
+            }
+        }
+        let result = step(record);
+        if let Err(refusal @ (KeyError::PreconditionFailed | KeyError::NoSuchKey)) = result {
+            _ = record.apply_once(*invocation, |_| Err(refusal));
+        }
+        result
     }
 
     /// Ends the running epoch of `upload`, by publishing it or by reopening it.
@@ -154,13 +175,15 @@ impl Completion {
             // If too many holders have started again, the next epoch takes a new inventory.
             let data = receipts.build_object_data(starts).map_err(|_| StoreError::Contended)?;
             let object = summary.clone().into_info(upload.id, settings.attributes.clone(), data);
-            Ok::<_, StoreError>(record.publish_version(
-                upload.epoch,
-                self.digest,
-                object,
-                conditions,
-                &policy.get_policy(),
-            )?)
+            Ok::<_, StoreError>(self.apply_step(record, |record| {
+                record.publish_version(
+                    upload.epoch,
+                    self.digest,
+                    object,
+                    conditions,
+                    &policy.get_policy(),
+                )
+            })?)
         };
         let published = key.change_record_with_fence(Some(receipts.get_fence()), publish).await??;
         manifest.record_late_holders();

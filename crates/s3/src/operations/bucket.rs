@@ -1,16 +1,19 @@
 //! Creates, lists, finds and deletes buckets.
 
+use std::time::Duration;
+
 use barrow_config::Right;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::BucketSettings;
 use http::StatusCode;
 use http::header::LOCATION;
+use tokio::time::timeout;
 
 use super::settings::OWNERSHIPS;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::document::parse_document;
-use crate::protocol::invocation::compute_bucket_invocation;
+use crate::protocol::invocation::compute_bucket_call;
 use crate::protocol::query::parse_count;
 use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, Tags, parse_tag_set};
 use crate::protocol::target::check_bucket_name;
@@ -18,6 +21,9 @@ use crate::protocol::time::format_iso_date;
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
+
+/// CreateBucket needs only the bucket's home, and another set may store the signing order.
+const SIGNING_ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Lists the buckets in which the request's key has any right.
 pub async fn list_buckets(request: &Request) -> Result<Response> {
@@ -75,6 +81,14 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     }
     let bucket = match request.require_right(&request.target, Right::Manage) {
         Ok(()) => {
+            if gateway.get_bucket(name).await == Err(StoreError::NoSuchBucket) {
+                let signature = compute_bucket_call(request, &document).signature;
+                let order =
+                    timeout(SIGNING_ORDER_TIMEOUT, gateway.check_bucket_order(name, signature));
+                if let Ok(Err(stale @ StoreError::StaleRequest)) = order.await {
+                    return Err(stale.into());
+                }
+            }
             gateway.create_bucket_with_settings(name, &request.access_key.id, &settings).await?
         }
         Err(denial) => match gateway.get_bucket(name).await {
@@ -118,8 +132,8 @@ pub async fn head_bucket(request: &Request) -> Result<Response> {
 }
 
 pub async fn delete_bucket(request: &Request) -> Result<Response> {
-    let invocation = compute_bucket_invocation(request, &[]);
-    request.get_gateway().delete_bucket(&request.target.bucket, invocation).await?;
+    let call = compute_bucket_call(request, &[]);
+    request.get_gateway().delete_bucket(&request.target.bucket, call).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 

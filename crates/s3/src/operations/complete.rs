@@ -21,7 +21,7 @@ use crate::protocol::checksum::{
     ChecksumFields, find_checksum_header, get_names, parse_checksum, parse_type_header,
 };
 use crate::protocol::conditions::format_etag;
-use crate::protocol::invocation::compute_request_times;
+use crate::protocol::invocation::{compute_invocation, compute_request_times};
 use crate::protocol::part_list::parse_part_list;
 use crate::protocol::target::format_request_url;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
@@ -56,6 +56,8 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         conditions: guard.conditions.clone(),
         signer: Some(request.access_key.id.clone()),
         required_creator,
+        client_left: request.client_left.clone(),
+        invocation: compute_invocation(&request, None).map(|it| it.with_detail(&upload_id)),
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,
         permit: request.get_pool_permit().cloned(),

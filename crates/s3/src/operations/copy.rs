@@ -34,7 +34,7 @@ use crate::protocol::time::{format_iso_date, format_precise_date};
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version_id};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
-use crate::response::{Response, ResponseExt};
+use crate::response::Response;
 
 const SOURCE_VERSION_HEADER: &str = "x-amz-copy-source-version-id";
 /// No repetition of a copy whose key keeps changing starts after this long, except for the first.
@@ -45,7 +45,7 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_secs(10);
 struct CopySignals {
     /// Set when the copy first reads its source. It has left the queue by then.
     started: Arc<SetOnce<()>>,
-    /// After this, a copy that has not read all of its source fails, and any other finishes.
+    /// After this, a copy that has not read all of its source fails.
     client_left: CancellationToken,
 }
 
@@ -60,16 +60,15 @@ impl CopySignals {
 }
 
 pub async fn copy_object(request: Request) -> Result<Response> {
-    let signals = CopySignals::default();
-    let (started, guard) = (signals.started.clone(), signals.client_left.clone().drop_guard());
-    let response = respond_detached(request, Some(started), |request| async move {
+    let signals = CopySignals { client_left: request.client_left.clone(), ..Default::default() };
+    respond_detached(request, Some(signals.started.clone()), |request| async move {
         tokio::select! {
             biased;
             () = signals.wait_until_abandoned() => Err(StoreError::Body.into()),
             result = run_object_copy(request, &signals) => result,
         }
-    });
-    Ok(response.await?.hold_until_sent(guard))
+    })
+    .await
 }
 
 pub async fn copy_part(request: Request) -> Result<Response> {

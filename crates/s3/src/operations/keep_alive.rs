@@ -74,10 +74,11 @@ where
     F: Future<Output = Result<Document>> + Send + 'static,
 {
     let (request_id, early_status) = (request.id, wait_for_early_status(&request, copy_started));
+    let guard = request.client_left.clone().drop_guard();
     let task = request.service.tasks.clone().spawn(audit_operation(request, operation));
     let convert_error = |error: JoinError| ErrorCode::InternalError.with_message(error.to_string());
     let outcome = task.map(move |result| result.map_err(convert_error)?);
-    wait_for_document(outcome.boxed(), request_id, early_status).await
+    Ok(wait_for_document(outcome.boxed(), request_id, early_status).await?.hold_until_sent(guard))
 }
 
 /// Returns a future that is ready once `request` needs an early 200, and its client can take one.

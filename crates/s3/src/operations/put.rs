@@ -91,6 +91,7 @@ pub async fn store_object(
         // Without this, a client that sends no invocation id could not repeat a write.
         replaces_identical_object: guard.denial.is_some() && !has_condition && source.is_none(),
         has_stalled_body: request.has_stalled_body.clone(),
+        client_left: request.client_left.clone(),
         can_resend_body: request.head.headers.contains_key("x-amz-copy-source")
             || can_resend_body(&request.head.headers),
         source,

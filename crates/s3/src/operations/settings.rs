@@ -8,7 +8,7 @@ use crate::operation::StoredSetting::{self, *};
 use crate::payload::Payload;
 use crate::protocol::cors::{format_rules, parse_rules};
 use crate::protocol::document::{get_choice_name, parse_document};
-use crate::protocol::invocation::compute_bucket_invocation;
+use crate::protocol::invocation::compute_bucket_call;
 use crate::protocol::tags::{MAX_BUCKET_TAG_COUNT, format_tagging, parse_tagging};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
@@ -72,11 +72,8 @@ pub async fn change_settings(
     document: &[u8],
     change: impl Fn(&mut BucketSettings) -> Result<(), BucketError> + Send + Sync,
 ) -> Result<()> {
-    let invocation = compute_bucket_invocation(request, document);
-    Ok(request
-        .get_gateway()
-        .change_bucket_settings(&request.target.bucket, invocation, change)
-        .await?)
+    let call = compute_bucket_call(request, document);
+    Ok(request.get_gateway().change_bucket_settings(&request.target.bucket, call, change).await?)
 }
 
 /// Gives `setting` of the request's bucket the value that it has in `source`.

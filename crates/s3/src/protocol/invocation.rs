@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use barrow_gateway::{BucketCall, BucketSignature};
 use barrow_protocol::records::{Attempt, Delivery, Invocation, InvocationId, RequestTimes};
 use barrow_types::{Timestamp, VersionId};
 
@@ -33,8 +34,15 @@ pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Opti
 
 /// Like [`compute_invocation`], for a change of a bucket. The same id with another subresource or
 /// `document` is a different invocation.
-pub fn compute_bucket_invocation(request: &Request, document: &[u8]) -> Option<Invocation> {
-    Some(compute_invocation(request, None)?.with_detail(&(request.head.uri.query(), document)))
+pub fn compute_bucket_call(request: &Request, document: &[u8]) -> BucketCall {
+    let detail = (request.head.uri.query(), document);
+    let signature = BucketSignature {
+        times: compute_request_times(request),
+        arrival: request.arrival,
+        change_digest: InvocationId::from_identity(&(request.head.method.as_str(), detail)),
+    };
+    let invocation = compute_invocation(request, None).map(|it| it.with_detail(&detail));
+    BucketCall { invocation, signature: Some(signature) }
 }
 
 /// A presigned URL does not tell when it was sent, so it counts as signed at its arrival.

@@ -25,6 +25,7 @@ pub struct Payload {
     pub source: Option<CopySource>,
     /// When a gateway last verified this payload or a clone of it.
     pub verified_at: Arc<Mutex<Option<Instant>>>,
+    pub is_key_revoked_after_body: bool,
 }
 
 /// The object from which the gateway reads a payload.
@@ -59,6 +60,7 @@ impl Payload {
             bytes: bytes.into(),
             source: None,
             verified_at: Arc::default(),
+            is_key_revoked_after_body: false,
         }
     }
 }
@@ -146,5 +148,9 @@ impl Body for ClientBody {
         }
         *self.payload.verified_at.lock() = Some(Instant::now());
         Ok(VerifiedDigests { md5: self.payload.md5, checksum: None, crc64: self.crc64 })
+    }
+
+    async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
+        if self.payload.is_key_revoked_after_body { Err(BodyError) } else { Ok(()) }
     }
 }

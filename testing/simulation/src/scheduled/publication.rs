@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use barrow_gateway::{CompleteRequest, ListedPart};
+use barrow_gateway::{CompleteRequest, ListedPart, PutRequest};
+use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ClaimShard, ListChangedUploads, ListVersions};
 use barrow_protocol::reports::Health;
@@ -123,6 +124,24 @@ fn status_shows_a_degraded_upload_that_is_published_while_it_runs() -> Result<()
         let (status, object) = futures::join!(workload.get_status(), complete);
         object?;
         ensure!(status?.health == Health::Degraded, "the status misses the part with 9 shards");
+        Ok(())
+    })
+}
+
+#[test]
+fn put_whose_key_is_revoked_after_its_body_publishes_nothing() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        for size in [1000, 100_000] {
+            let mut payload = Payload::generate_with_size(&world.random, size);
+            payload.is_key_revoked_after_body = true;
+            let request = PutRequest::new(key.clone());
+            let result =
+                send_request(world, async |it| it.put_object(request, payload).await).await;
+            assert_eq!(result, Err(StoreError::Body), "{size} bytes");
+        }
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        assert_eq!(gateway.open_object(key).await.err(), Some(StoreError::NoSuchKey));
         Ok(())
     })
 }

@@ -177,4 +177,8 @@ impl<B: Body> Body for CheckedSource<'_, B> {
     async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
         self.body.finish().await
     }
+
+    async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
+        self.body.repeat_key_check().await
+    }
 }

@@ -1,20 +1,33 @@
 //! Changes of a key that arrive after one with a later signature.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use barrow_client::{Content, Method, PayloadMode, Request};
+use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
+use serde_json::json;
 use tokio::time::sleep;
 
+use super::audit_log::wait_for_line;
 use super::privileges::{build_copy, build_deletion};
+use super::repeats::RequestExt;
 use super::revocation::{KEY_ID, add_key, create_key_client};
 use super::wire::{CONTINUE, RawConnection, sign_head, sign_head_at};
 use super::{build_request, get_code, start_small_cluster};
+use crate::completion_rebuilds::upload_with_seven_holders;
 use crate::{BUCKET, KIB, repeat_until_conclusive};
 
 fn sign_earlier(request: &Request, age_seconds: u64) -> Request {
     request.clone().with_signing_time(SystemTime::now() - Duration::from_secs(age_seconds))
+}
+
+fn format_part_list(etag: &str) -> String {
+    format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>\
+         </CompleteMultipartUpload>"
+    )
 }
 
 #[tokio::test]
@@ -23,10 +36,7 @@ async fn delayed_change_is_refused_and_a_client_whose_clock_is_behind_can_retry(
     client.put_object(BUCKET, "source", "source").await?;
     let upload = client.create_upload(BUCKET, "completed").await?;
     let etag = client.upload_part(&upload, 1, "part").await?.etag;
-    let parts = format!(
-        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>\
-         </CompleteMultipartUpload>"
-    );
+    let parts = format_part_list(&etag);
     let later = Content::new(1, KIB);
     for (key, request) in [
         ("inline", build_request(Method::PUT, "inline").with_body("earlier")),
@@ -181,4 +191,84 @@ async fn request_whose_body_has_stalled_undoes_no_later_write() -> Result<()> {
     }
     assert_eq!(client.get_object(BUCKET, "object").await?, "later");
     Ok(())
+}
+
+#[tokio::test]
+async fn delayed_change_of_a_bucket_undoes_no_later_one() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let versioning = |method| build_request(method, "").with_query("versioning", "");
+    let suspension = versioning(Method::PUT)
+        .with_body("<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>");
+    for request in [&build_request(Method::DELETE, ""), &suspension] {
+        assert_eq!(client.send_once(&sign_earlier(request, 600)).await?.status, 503);
+        assert!(client.send(&versioning(Method::GET)).await?.get_text().contains("Enabled"));
+    }
+    wait_until("a client whose clock is behind succeeds with a retry", || async {
+        Ok(client.send_once(&sign_earlier(&suspension, 600)).await?.status == 200)
+    })
+    .await?;
+
+    // CreateBucket waits only 2 s for the signing order. With an equal age, a trial would be a retry.
+    let age_seconds = Cell::new(100);
+    repeat_until_conclusive("a delayed CreateBucket is refused", async || {
+        client.delete_bucket(BUCKET).await?;
+        age_seconds.update(|age| age + 10);
+        let creation = sign_earlier(&build_request(Method::PUT, ""), age_seconds.get());
+        Ok(client.send_once(&creation).await?.status == 503)
+    })
+    .await?;
+    assert_eq!(get_code(client.list_objects(BUCKET, "").await), "NoSuchBucket");
+    Ok(())
+}
+
+#[tokio::test]
+async fn complete_that_a_condition_has_refused_is_not_published_by_another_attempt() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let document = format_part_list(&client.upload_part(&upload, 1, "part").await?.etag);
+    let request = upload.build_request(Method::POST).with_header("if-none-match", "*");
+    let build_call = |id| request.clone().with_body(document.clone()).with_sdk_invocation(id);
+    client.put_object(BUCKET, "master", "other").await?;
+    assert_eq!(get_code(client.send(&build_call("first")).await), "PreconditionFailed");
+    client.delete_object(BUCKET, "master").await?;
+    assert_eq!(get_code(client.send(&build_call("first")).await), "PreconditionFailed");
+    assert_eq!(get_code(client.get_object(BUCKET, "master").await), "NoSuchKey");
+    client.send(&build_call("second")).await?;
+    assert_eq!(client.get_object(BUCKET, "master").await?, "part");
+    Ok(())
+}
+
+/// Sends `request`, closes its connection, and replaces `master`.
+async fn abandon_and_overwrite(cluster: &Cluster, request: &str) -> Result<()> {
+    let connection = RawConnection::open(cluster, request).await?;
+    // An earlier close cancels the request before it is detached.
+    sleep(Duration::from_secs(1)).await;
+    drop(connection);
+    Ok(cluster.create_node_client(0).put_object(BUCKET, "master", "later").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn abandoned_copy_undoes_no_later_write() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    client.put_object(BUCKET, "source", Content::new(1, 100 * KIB)).await?;
+    cluster.set_fault("all", "--straggle-rate 1 --straggle-delay 2500ms").await?;
+    let headers = [("x-amz-copy-source", "masters/source")];
+    abandon_and_overwrite(&cluster, &sign_head(&cluster, "PUT /masters/master", &headers)?).await?;
+    wait_for_line(&cluster, json!({"operation": "CopyObject"})).await?;
+    assert!(client.get_object(BUCKET, "master").await? == "later", "the copy is current");
+    Ok(())
+}
+
+#[tokio::test]
+async fn abandoned_complete_undoes_no_later_write() -> Result<()> {
+    let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, 100 * KIB)).await?;
+    let (client, document) = (cluster.create_node_client(0), format_part_list(&parts[0].etag));
+    let line = format!("POST /masters/master?uploadId={}", upload.id);
+    let head = sign_head(&cluster, &line, &[("content-length", &document.len().to_string())])?;
+    abandon_and_overwrite(&cluster, &(head + &document)).await?;
+    cluster.start_nodes(7..9).await?;
+    wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
+    assert!(client.get_object(BUCKET, "master").await? == "later", "the upload is current");
+    Ok(client.complete_upload(&upload, &parts).await.map(drop)?)
 }

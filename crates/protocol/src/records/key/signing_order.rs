@@ -180,6 +180,17 @@ impl KeyRecord {
         result
     }
 
+    /// Fails if `request`, whose client has left, could undo a later change of that client. Nobody
+    /// waits for the result, so neither a prompt arrival nor the same signing second excuses it.
+    pub fn check_abandoned_request(&self, request: Option<RequestTimes>) -> Result<(), KeyError> {
+        match request
+            .is_some_and(|it| it.signed_second <= self.extension.signing_order.signed_second)
+        {
+            true => Err(KeyError::StaleRequest),
+            false => Ok(()),
+        }
+    }
+
     /// Applies `change` unless `request` is stale. `description` must be equal in its retries.
     pub fn apply_in_order<T>(
         &mut self,
