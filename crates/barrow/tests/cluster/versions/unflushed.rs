@@ -10,16 +10,15 @@ use crate::garbage::wait_for_file_count;
 use crate::repair::wait_for_status;
 use crate::{BUCKET, KIB};
 
-/// The versions of these inline objects use up the growth that a full disk still permits.
-const FILLER_COUNT: u64 = 70;
+/// The versions of these inline objects stay unflushed too.
+const FILLER_COUNT: u64 = 22;
 
 #[tokio::test]
 async fn version_whose_flush_fails_is_counted_listed_repaired_and_expired() -> Result<()> {
     let (cluster, client) = start_versioned_cluster().await?;
     let ids = put_versions(&client, 1).await?;
     for index in 0..FILLER_COUNT {
-        let size = if index < 22 { 12_000 } else { 500 };
-        client.put_object(BUCKET, &format!("filler{index}"), Content::new(index, size)).await?;
+        client.put_object(BUCKET, &format!("filler{index}"), Content::new(index, 12_000)).await?;
     }
     cluster.wait_until_healthy().await?;
     limit_capacity(&cluster, 4, KIB).await?;
