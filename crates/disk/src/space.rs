@@ -31,6 +31,11 @@ pub(crate) fn get_reserve(space: Space) -> u64 {
     reserve.min(space.total_bytes / 4)
 }
 
+/// Returns the free bytes that the rebuilds of a Complete must leave.
+fn get_completion_reserve(space: Space) -> u64 {
+    get_reserve(space) / 16 * 9
+}
+
 impl DiskReport {
     /// Whether the disk is so far from full that the answer may be reused for a second.
     pub fn has_ample_space(&self) -> bool {
@@ -40,6 +45,11 @@ impl DiskReport {
     /// Whether the disk would accept a shard of `size` bytes.
     pub fn has_room(&self, size: u64) -> bool {
         !self.is_full && self.space.available_bytes > get_reserve(self.space) + size
+    }
+
+    /// Whether a Complete can rebuild shards of `size` bytes in total.
+    pub fn has_room_for_completion(&self, size: u64) -> bool {
+        size == 0 || self.space.available_bytes > get_completion_reserve(self.space) + size
     }
 
     /// Returns the space for shards, which excludes the reserve.
@@ -104,7 +114,7 @@ impl State {
         let reserve = get_reserve(self.space);
         let required_bytes = match purpose {
             ShardPurpose::NewData => reserve + size.max(self.refused_size),
-            ShardPurpose::Completion => reserve / 16 * 9 + size,
+            ShardPurpose::Completion => get_completion_reserve(self.space) + size,
             ShardPurpose::Replacement => reserve / 3 + size,
         };
         self.space.available_bytes > required_bytes + self.writing_bytes

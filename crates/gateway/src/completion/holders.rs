@@ -149,6 +149,13 @@ impl<'a> HolderSearch<'a> {
             let error = StoreError::from_write_quorum(self.key.set.id, candidates.len());
             return Err(RoundFailure::Members(MemberSet::EMPTY, error));
         }
+        // Shards that cannot make their disk a holder would take the reserve from other uploads.
+        let full_members = self.key.set.list_incompletable_members(candidates, parts);
+        if !full_members.is_empty() {
+            let usable_count = (candidates - full_members).len();
+            let error = StoreError::from_write_quorum(self.key.set.id, usable_count);
+            return Err(RoundFailure::Members(full_members, error));
+        }
         let results: Vec<_> = stream::iter(0..parts.len())
             .take_while(|_| ready(!is_obsolete.load(Relaxed)))
             .map(|index| self.rebuild_shards(&parts[index], respondents, candidates))

@@ -11,6 +11,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Ping;
 use barrow_protocol::records::{RegisterRecord, SpaceDemand};
+use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
@@ -102,6 +103,22 @@ impl SetClient {
     /// Returns the members whose last report has no room for a few parts of `size` bytes.
     pub fn list_full_members(&self, size: u64) -> MemberSet {
         select_full_members(&self.list_scarce_reports(MemberSet::ALL), size)
+    }
+
+    /// Returns those of `members` whose last report has no room for all their missing shards of `parts`.
+    pub fn list_incompletable_members(
+        &self,
+        members: MemberSet,
+        parts: &[ResolvedPart],
+    ) -> MemberSet {
+        let lacks_room = |&(member, ref report): &(MemberIndex, DiskReport)| {
+            // The replacement of a discarded shard takes no further space.
+            let missing =
+                parts.iter().filter(|it| !(it.get_sources() | it.pending).contains(member));
+            let size = missing.map(|it| PartLayout::new(it.info.size).get_shard_length()).sum();
+            !report.has_room_for_completion(size)
+        };
+        self.list_scarce_reports(members).into_iter().filter(lacks_room).map(|it| it.0).collect()
     }
 
     /// Returns the members without ample space. It may omit a single one.

@@ -47,7 +47,8 @@ fn full_set_completes_an_upload_whose_parts_are_on_different_disks() -> Result<(
         let (world, upload) = (workload.world, Upload::create(workload).await?);
         let claim_rule = drop_calls(world, |_, call| call.method == ClaimShard::METHOD);
         let mut parts = Vec::new();
-        for (number, skipped_members) in [(1, 0..3), (2, 3..6)] {
+        workload.fixed_payload_size.set(800 << 10);
+        for (number, skipped_members) in [(1, 0..3), (2, 0..3), (3, 3..6), (4, 3..6)] {
             let rule = drop_calls(world, move |_, call| {
                 call.method == WriteShard::METHOD
                     && call.address.is_some_and(|it| skipped_members.contains(&it.member))
@@ -56,7 +57,8 @@ fn full_set_completes_an_upload_whose_parts_are_on_different_disks() -> Result<(
             sleep(Duration::from_mins(1)).await;
             world.network.rules.remove_rule(rule);
         }
-        fill_set(&world.sets[0], FULL_DRIVE_FREE_BYTES[1]);
+        // One of the two missing shards of 100 KiB fits above 9/16 of the reserve.
+        fill_set(&world.sets[0], (576 << 20) + (150 << 10));
         sleep(SPACE_CHECK_DELAY).await;
         world.network.rules.remove_rule(claim_rule);
         let complete_upload = async || {
@@ -70,7 +72,10 @@ fn full_set_completes_an_upload_whose_parts_are_on_different_disks() -> Result<(
             .await
         };
         let result = complete_upload().await;
-        ensure!(result.as_ref().is_err_and(StoreError::is_transient), "half a reserve: {result:?}");
+        ensure!(result.as_ref().is_err_and(StoreError::is_transient), "{result:?}");
+        let paths = world.sets[0].drives.iter().flat_map(|drive| drive.list_files().into_keys());
+        let shard_count = paths.filter(|path| path.ends_with(".shard")).count();
+        ensure!(shard_count == 36, "the failed Complete has left shard_count={shard_count}");
 
         fill_set(&world.sets[0], FULL_DRIVE_FREE_BYTES[0]);
         sleep(SPACE_CHECK_DELAY).await;
