@@ -55,7 +55,8 @@ async fn first_member_without_outbound_connections_stops_no_work_and_no_report()
     cluster.wait_until_healthy().await?;
     network.set_refused_node(Some(0));
     cluster.kill_nodes(10..12).await?;
-    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
+    crate::wait_for_answer(async || client.upload_part(&upload, 1, Content::new(1, MIB)).await)
+        .await??;
     cluster.start_nodes(10..12).await?;
 
     wait_until("backfill has finished", || async { Ok(cluster.find_files("shard").len() == 24) })
