@@ -1,16 +1,17 @@
-# A refused change stopped the reads of its key beside a read-only disk
+# A refused change stops the reads of its key beside a read-only disk
 
 - **Found by** a tester of the fixes, a model, by reading. Only the simulation has shown it: the tester's refused DELETE and Abort did not.
 - **Symptom.** With 7 writable disks and a read-only one, a change of a key failed. Reads of its record then failed too.
 - **Cause.** The failed round raised the promises. A disk that had the record as a copy then abstained, and a write-back needs 8 disks that can write.
-- **Fix.** A copy at the promised ballot already voted, because it equals an accept request that has arrived late. It now loses `is_copied` when the promise
-  rises, which leaves exactly the state of a disk that had accepted that request. No format changes. Repair also reads the flag, but any accepted
-  write-back clears it too, and each copy has its files checked when it is stored.
-- **Tests.** `failed_change_leaves_a_key_readable_from_seven_disks_and_a_read_only_one`, and the model check `copies_of_a_minority_proposal_do_not_satisfy_a_read`.
+- **Failed attempt.** A copy at the promised ballot lost `is_copied` when the promise rose, and so kept its vote. The model checks and 3,000 seeds passed.
+  But a blank disk merges its peers one at a time, so it then voted for a ballot that its predecessor had promised to reject. Another tester of the
+  fixes, a model, made GETs return a write that only 3 disks had accepted, and that later disappeared (`replaced_disks_vote_for_superseded_write.py`). The change is undone.
+- **Tests.** `failed_change_leaves_a_key_readable_from_seven_disks_and_a_read_only_one` is expected to fail.
+  `copy_below_a_promise_has_no_vote_in_reads_or_in_the_index` requires the abstention after such a merge. The attempt had changed it, and it is restored.
 
-## What remains
+## Why a copy must abstain
 
-A disk that takes its copy after the failed round still abstains. The reader then sees 7 votes and one copy of a value V, all below a higher promise.
+A disk that takes its copy after the failed round abstains too. The reader then sees 7 votes and one copy of a value V, all below a higher promise.
 If V was acknowledged, any other answer is wrong. But the same states also follow from this history:
 
 1. V reaches only 7 disks, and 4 of them are exchanged for older copies of themselves, which catch up from peers without V.

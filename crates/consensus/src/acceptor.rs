@@ -42,8 +42,7 @@ pub struct AcceptorState<P = Payload> {
     /// Never below `accepted.ballot`.
     pub promised: Ballot,
     pub accepted: Proposal<P>,
-    /// Whether `accepted` came from a peer instead of from its proposer. A copy at the promised
-    /// ballot counts as accepted, and loses this flag when the promise rises.
+    /// Whether `accepted` came from a peer instead of from its proposer.
     pub is_copied: bool,
 }
 
@@ -53,7 +52,7 @@ impl<P: Clone> AcceptorState<P> {
         if request.get_ballot() < self.promised {
             return Reply::Rejected(self.promised);
         }
-        self.raise_promise(request.get_ballot());
+        self.promised = request.get_ballot();
         match request {
             Request::Prepare(_) => Reply::Promised(self.accepted.clone()),
             Request::Accept(proposal) => {
@@ -66,18 +65,10 @@ impl<P: Clone> AcceptorState<P> {
 
     /// Takes over the promise and the proposal of `peer` where they are higher.
     pub fn merge(&mut self, peer: Self) {
-        self.raise_promise(peer.promised);
+        self.promised = self.promised.max(peer.promised);
         if peer.accepted.ballot > self.accepted.ballot {
             self.accepted = peer.accepted;
             self.is_copied = true;
-        }
-    }
-
-    /// A promise does not withdraw a vote, whether its proposal came from the proposer or from a peer.
-    fn raise_promise(&mut self, ballot: Ballot) {
-        if ballot > self.promised {
-            self.is_copied &= self.accepted.ballot != self.promised;
-            self.promised = ballot;
         }
     }
 

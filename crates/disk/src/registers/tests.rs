@@ -182,14 +182,8 @@ async fn copy_below_a_promise_has_no_vote_in_reads_or_in_the_index() {
     registers.merge_copies(vec![(id, copy.clone())], |_, _, _| false).await.unwrap();
     assert_eq!(list_rows(&registers).await, [("new".into(), Some(copy.promised))]);
 
-    let promise = AcceptorState { promised: Ballot::new(4, 0), ..AcceptorState::default() };
+    let promise = AcceptorState { promised: Ballot::new(3, 0), ..AcceptorState::default() };
     registers.merge_copies(vec![(id, promise)], |_, _, _| false).await.unwrap();
-    assert_eq!(list_rows(&registers).await, [("new".into(), Some(copy.promised))]);
-
-    let accepted = create_proposal(3, "new", 10);
-    let late_copy = AcceptorState { promised: accepted.ballot, accepted, is_copied: false };
-    registers.merge_copies(vec![(id, late_copy)], |_, _, _| false).await.unwrap();
-    registers.handle_request(id, Request::Prepare(Ballot::new(5, 0))).await.unwrap();
     assert_eq!(list_rows(&registers).await, [("new".into(), None)]);
     assert_eq!(registers.read_vote(id).await.unwrap().0, Vote::Abstained);
 }
