@@ -6,7 +6,8 @@
   and clients. Long rebuilds, the changes of a contended key, and Creates that waited for a ninth disk held their permits in the same way.
 - **Fix.** Such a request moves to a secondary pool before it waits. A Complete drops its inventories first, and the part lists in that queue are bounded in bytes.
   In the script, the intact Complete and Abort now take under 1 s. The wait of 44 s stays, because without it far more masters failed.
-  A request checks its access key again after that queue. A developer, a model, found that omission by reading, and it has no test.
+  A request checks its access key again after that queue. Only the fixes tester's script `revoked_key_deletes_from_secondary_queue` tests that.
 - **Cost.** A Complete that rebuilds takes one more inventory. A node can run 128 more Completes, with their inventories and up to 556 MiB of part lists.
 - **Not covered.** The requests of a secondary pool still compete with each other. ListParts and DeleteObjects keep their permits.
+  A Complete that the secondary pool refuses ends its epoch, like any that fails, so an identical running one must begin another.
 - **Tests.** The cluster tests in `secondary_pools.rs`, and `secondary_pool_frees_primary_permits_and_bounds_the_memory_of_its_queue`.

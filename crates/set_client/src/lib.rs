@@ -47,6 +47,7 @@ pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use rebuild::salvage::{PartSalvage, RangeReader, ShardSource};
 pub use register::space::WriteKind;
+pub use resources::proposer_locks::run_as_deferrable;
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
 pub use write::ordering::StoredAttempt;

@@ -16,7 +16,7 @@ use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
     Upload, Version,
 };
-use barrow_set_client::{Retry, WriteKind, inherit_deadline};
+use barrow_set_client::{Retry, WriteKind, inherit_deadline, run_as_deferrable};
 use barrow_types::{Manifest, ObjectData};
 
 use self::holders::HolderSearch;
@@ -67,7 +67,7 @@ impl Completion {
         let settings = record.find_upload(*upload_id).and_then(Upload::get_settings);
         let object = if let Some(settings) = settings {
             check_creator(settings, self.request.required_creator.as_deref())?;
-            self.run_epochs().await?
+            run_as_deferrable(self.run_epochs()).await?
         } else if let Ok(object) = record.get_outcome(*upload_id, self.digest) {
             object
         } else if let Some(Version { label, object: Some(object), .. }) =

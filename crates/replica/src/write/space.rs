@@ -12,9 +12,10 @@ use tokio::time::Instant;
 
 use crate::replica::Replica;
 
-/// An upload competes for space for this long after it opened a shard, and a shard after its last
-/// frame. It covers a client's backoff.
+/// An upload competes for space for this long after it opened a shard. It covers a client's backoff.
 const ACTIVITY_RETENTION: Duration = Duration::from_secs(4);
+/// A shard counts as stalled after this long without a frame, which takes 16 s at the default minimum rate.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Replica {
     /// Fails unless the disk has room for all announced shards, among them `shard` of `upload`.
@@ -24,7 +25,7 @@ impl Replica {
             return Ok(());
         }
         let is_newest = self.record_competing_upload(upload);
-        if report.has_room(self.disk.count_announced_bytes(ACTIVITY_RETENTION)) {
+        if report.has_room(self.disk.count_announced_bytes(STALL_TIMEOUT)) {
             Ok(())
         } else if is_newest && !report.has_room(shard.get_remaining_bytes()) {
             Err(DiskError::Full)

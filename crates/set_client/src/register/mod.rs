@@ -91,11 +91,11 @@ impl SetClient {
             (payload, results.len() - 1)
         };
         let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
-        let urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
+        let _urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
         let lock = self
             .resources
             .locks
-            .acquire_lock((self.id, self.generation, id), retry.get_deadline(), urgency.is_some())
+            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
             .await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
@@ -145,7 +145,7 @@ impl SetClient {
         let _lock = self
             .resources
             .locks
-            .acquire_lock((self.id, self.generation, id), retry.get_deadline(), false)
+            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
             .await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {

@@ -1,6 +1,6 @@
 //! Lets one proposer of this node work on a register at a time, and hands each the round that its
-//! predecessor committed. The order is that of arrival, but an urgent one waits for at most one other
-//! that is not urgent.
+//! predecessor committed. The order is that of arrival, but deferrable proposers join it one
+//! at a time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +22,15 @@ const GENERATION_SIZE: usize = 1 << 20;
 /// Several sets and generations may have a register of the same id, each with its own value and ballots.
 type LockId = (SetId, SetGeneration, RegisterId);
 
+tokio::task_local! {
+    static DEFERRABLE_SCOPE: ();
+}
+
+/// Lets the other changes of a register overtake those of `request`, which must repeat them after a timeout.
+pub fn run_as_deferrable<F: Future>(request: F) -> impl Future<Output = F::Output> {
+    DEFERRABLE_SCOPE.scope((), request)
+}
+
 #[derive(Default)]
 pub struct ProposerLocks {
     queues: Mutex<BTreeMap<LockId, Queue>>,
@@ -31,8 +40,8 @@ pub struct ProposerLocks {
 #[derive(Default)]
 struct Queue {
     mutex: Arc<tokio::sync::Mutex<()>>,
-    /// A proposer that is not urgent needs this before `mutex`.
-    non_urgent_mutex: Arc<tokio::sync::Mutex<()>>,
+    /// A deferrable proposer needs this before `mutex`.
+    deferrable_mutex: Arc<tokio::sync::Mutex<()>>,
     /// The holder and the waiters.
     user_count: usize,
 }
@@ -56,13 +65,15 @@ impl ProposerLocks {
         &self,
         id: LockId,
         deadline: Instant,
-        is_urgent: bool,
     ) -> Result<ProposerLock<'_>, StoreError> {
         let mutexes = {
             let mut queues = self.queues.lock();
             let queue = queues.entry(id).or_default();
             queue.user_count += 1;
-            [(!is_urgent).then(|| queue.non_urgent_mutex.clone()), Some(queue.mutex.clone())]
+            [
+                DEFERRABLE_SCOPE.try_with(|()| queue.deferrable_mutex.clone()).ok(),
+                Some(queue.mutex.clone()),
+            ]
         };
         // The value exists before the wait, so that a cancelled waiter leaves the queue too.
         let mut lock = ProposerLock { locks: self, id, guards: Vec::new() };
@@ -115,8 +126,8 @@ mod tests {
             ProposerLocks::default(),
             (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters")),
         );
-        let lock = locks.acquire_lock(id, Instant::now(), false).await.unwrap();
-        let second = locks.acquire_lock(id, Instant::now(), false).await;
+        let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
+        let second = locks.acquire_lock(id, Instant::now()).await;
         assert_eq!(second.err(), Some(StoreError::Contended));
 
         lock.save_committed_round(Proposal::default());
@@ -129,13 +140,11 @@ mod tests {
     #[tokio::test]
     async fn register_of_another_set_or_generation_has_its_own_lock_and_round() {
         let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
-        let lock = locks
-            .acquire_lock((SetId(0), SetGeneration::FIRST, id), Instant::now(), false)
-            .await
-            .unwrap();
+        let lock =
+            locks.acquire_lock((SetId(0), SetGeneration::FIRST, id), Instant::now()).await.unwrap();
         lock.save_committed_round(Proposal::default());
         for other_id in [(SetId(1), SetGeneration::FIRST, id), (SetId(0), SetGeneration(1), id)] {
-            let other = locks.acquire_lock(other_id, Instant::now(), false).await.unwrap();
+            let other = locks.acquire_lock(other_id, Instant::now()).await.unwrap();
             assert_eq!(other.take_committed_round(), None);
         }
     }

@@ -14,6 +14,7 @@ use barrow_protocol::messages::{Propose, ReadVote};
 use barrow_protocol::records::{
     DeleteRequest, ETagPattern, KeyRecord, MAX_UPLOADS_PER_KEY, WriteConditions,
 };
+use barrow_set_client::run_as_deferrable;
 use barrow_types::{NodeId, RegisterId, SET_SIZE};
 use futures::future::{select, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -223,20 +224,34 @@ fn puts_that_crashes_have_interrupted_do_not_block_their_key() -> Result<()> {
 }
 
 #[test]
-fn creates_overtake_the_changes_that_wait_on_their_node() -> Result<()> {
+fn creates_and_puts_overtake_the_deferrable_changes_of_their_node() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let (world, key) = (workload.world, &workload.keys[0].name);
         workload.prepare_hot_key().await?;
         delay_method(world, Propose::METHOD, Duration::from_millis(200));
         workload.run_writers(&world.nodes).await?;
         let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
-        let changes = (0..160).map(|_| gateway.change_key(key, KeyRecord::fence_expiries));
+        let changes =
+            (0..160).map(|_| run_as_deferrable(gateway.change_key(key, KeyRecord::fence_expiries)));
         let deadlines = create_deadlines(Duration::from_secs(25));
         let creation = async {
             sleep(Duration::from_secs(1)).await;
             gateway.create_upload(key, Default::default(), None, "client", deadlines, None).await
         };
-        futures::try_join!(try_join_all(changes), creation)?;
+        let put = async {
+            sleep(Duration::from_secs(1)).await;
+            let (request, payload) =
+                (PutRequest::new(key.clone()), Payload::generate(&world.random));
+            send_request_to(world, world.nodes[0], async |it| {
+                it.put_object(request, payload).await
+            })
+            .await?;
+            ensure!(Instant::now() < deadlines.cancellation, "PutObject took over 24 s");
+            Ok(())
+        };
+        let (changes, creation, put) = futures::join!(try_join_all(changes), creation, put);
+        changes.and(creation)?;
+        put?;
         ensure!(Instant::now() > deadlines.cancellation, "the changes took under 25 s");
         Ok(())
     })

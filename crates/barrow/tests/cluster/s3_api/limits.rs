@@ -172,6 +172,7 @@ async fn stalled_bodies_do_not_reserve_the_free_space() -> Result<()> {
     let (cluster, client) = crate::start_cluster().await?;
     crate::full_disks::limit_capacity(&cluster, 12, 32 << 20).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
+    let started_at = std::time::Instant::now();
     // Each announces shards of 20 MiB.
     let mut stalled =
         try_join_all([160 << 20; 2].map(|length| start_put(&cluster, length))).await?;
@@ -179,5 +180,9 @@ async fn stalled_bodies_do_not_reserve_the_free_space() -> Result<()> {
         connection.expect_response(CONTINUE).await?;
     }
     client.upload_part(&upload, 1, barrow_client::Content::new(1, 16 << 20)).await?;
+    assert!(
+        started_at.elapsed().as_secs() >= 16,
+        "a body at the minimum rate would lose its space"
+    );
     Ok(())
 }
