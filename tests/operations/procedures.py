@@ -185,7 +185,7 @@ class Site:
 
     def add_rclone_remote(self, name: str, endpoint: str, key: tuple[str, str]) -> None:
         self.run_commands(
-            f"rclone config create {name} s3 provider=Other endpoint={endpoint} "
+            f"rclone config create {name} s3 provider=Other list_url_encode=true endpoint={endpoint} "
             f"access_key_id={key[0]} secret_access_key={key[1]}"
         )
 

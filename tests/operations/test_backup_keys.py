@@ -39,8 +39,6 @@ def stores():
     """Yields the site, a client for it, and a client for the other store."""
     with deploy_site() as site, run_cluster("http") as other_store:
         site.connect_other_store(other_store)
-        # rclone asks for URL encoding only after all retries of a listing with control characters.
-        site.run_commands("export RCLONE_LOW_LEVEL_RETRIES=3")
         other = other_store.create_client()
         other.create_bucket(Bucket="masters")
         yield site, site.create_client(), other
