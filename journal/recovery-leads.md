@@ -13,6 +13,20 @@ Tests without a path are in `crates/barrow/tests/cluster/`.
 | An unlabelled survivor is retired as generation 0 | It takes the generation from its database: `second_loss_of_the_labels_keeps_the_later_registers` |
 | The fault `--capacity` counts a hard link twice | [Fixed](bugs/capacity_fault_counts_hard_link_twice.md) |
 
+Later testers left these leads.
+
+| Lead | Result |
+|---|---|
+| Suspended versioning drops an overlooked null version | [Fixed](bugs/suspended_namesake_drops_null_version.md) |
+| Crashes during a merge | [Fixed](bugs/interrupted_merge_is_never_repeated.md). Afterwards, all 96 versions of 24 keys were right in one run that killed 1, 3 or 8 nodes about every second key |
+| A merge drops the open uploads of a contested key | It does. ListParts had answered `NoSuchUpload` since the reset, and Complete does afterwards, so no client is misled |
+| An expiry under the overlooked bucket's rule succeeds after the merge | Not run. By reading, it names the bucket's generation, and a namesake has another |
+| Without survivors, 8 disks of any older generation close a gap | [Fixed](bugs/earlier_generation_closes_gap.md) where a later disk shows that |
+| Removing the reset's signer during a gap locks out every key | It does. Adding its id again, with a new secret, lets `confirm-records` succeed |
+| `too few disks` for versions of an earlier generation | Not run. By reading, fewer than 8 disks of that generation were left. It changes nothing |
+| A reset asks for that of a set that never joined | Not run. That set has no data |
+| The reset of a lost overlooked set opens a gap | Not run. By reading, that is needed if fewer than 4 disks with the earlier records survive |
+
 These scripts for 0.2.0 stop in their set-up, because they depend on its reset.
 
 | Script | Test |

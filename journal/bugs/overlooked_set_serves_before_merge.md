@@ -8,9 +8,11 @@
 | Garbage collection aborted uploads | It read the earlier bucket on the overlooked set | The same, and that set gets the current records first |
 | A merge into a full home never ended | Full disks were reported as a missing quorum, which is repeated | They are reported as full |
 | A deleted namesake removed the bucket and its protection | Only an existing bucket regained them | The bucket is created again with its settings |
-| A key with an unreadable version stayed listed after its deletion, and blocked DeleteBucket | The overlooked set stayed a second owner, to keep the shards | It releases the key, and keeps the versions outside the listings |
-| A version that did not fit, or whose shards had transient errors, stayed lost | Each merge ran once | It is repeated about once a minute |
+| The versions below an unreadable one were absent | The copy ended at its first error | It continues |
 
-**Cost:** One index scan per minute on each overlooked set. A key cannot move to that set until its merge has ended.
+**Open:** If a version is unreadable or does not fit, the overlooked set keeps the key, and listings show it after its deletion.
+Dropping the key would delete the remaining shards. An attempt released the key, kept its versions outside the listings, and repeated
+the merge. DeleteBucket then no longer saw a version whose record had not moved, and a tester, a model, lost one under compliance retention. It was undone.
+A repair that kept such versions passed that script, but came too late for a tester.
 
-**Tests:** `crates/barrow/tests/cluster/overlooked_sets.rs`.
+**Tests:** `crates/barrow/tests/cluster/overlooked_sets.rs`. `key_whose_merge_has_failed_is_not_listed_after_its_deletion` is expected to fail.

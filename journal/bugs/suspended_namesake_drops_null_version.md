@@ -9,5 +9,6 @@ versioning and wrote a key. The merge then deleted that key's earlier `null` ver
 Salvage uses the same rule.
 
 **Fix:** A suspension counts only in the version's own bucket generation. Otherwise the version returns under its unique id.
+That alone let a repeated salvage revive a restored version that a client had replaced, so a write under suspension now logs the version that it removes.
 
 **Test:** `suspended_versioning_of_a_namesake_drops_no_overlooked_null_version` in `crates/barrow/tests/cluster/overlooked_sets.rs`.

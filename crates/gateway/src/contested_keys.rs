@@ -1,15 +1,13 @@
 //! Keys with two owners: a set that a reset has overlooked, and one on which clients have used them since.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{DETACHED_KEY_SCOPE, KeyRecord, Ownership, RetiredVersion};
+use barrow_protocol::records::{KeyRecord, Ownership, RetiredVersion};
 use barrow_set_client::SetClient;
 use barrow_types::{ObjectKey, SetId};
 
 use crate::located_key::LocatedKey;
-use crate::restoration::list_indexed_keys;
 use crate::state::Gateway;
 
 /// A key as the overlooked set has it.
@@ -46,50 +44,15 @@ impl Gateway {
         {
             return Ok(None);
         }
-        self.read_contested_versions(claim, record).await.map(Some)
-    }
-
-    /// Returns the keys of which `set` may have detached versions.
-    pub async fn list_detached_keys(
-        &self,
-        set: &SetClient,
-    ) -> Result<BTreeSet<ObjectKey>, StoreError> {
-        list_indexed_keys(set, DETACHED_KEY_SCOPE).await
-    }
-
-    /// Returns `None` unless `set` has detached versions of `key`.
-    pub async fn read_detached_key(
-        &self,
-        key: &ObjectKey,
-        set: &SetClient,
-    ) -> Result<Option<ContestedKey>, StoreError> {
-        let claim = self.locate_home(key).with_set(set.clone());
-        let record = claim.read_durable_record().await?;
-        if !record.is_detached() {
-            return Ok(None);
-        }
-        self.read_contested_versions(claim, record).await.map(Some)
-    }
-
-    async fn read_contested_versions(
-        &self,
-        claim: LocatedKey,
-        record: KeyRecord,
-    ) -> Result<ContestedKey, StoreError> {
         let mut versions = self.list_owner_versions(&claim, &record, &[].into()).await?;
         // No client could see these versions, so a write or plain DELETE supersedes none.
         versions.iter_mut().for_each(|it| it.is_versioning_enabled = true);
         versions.sort_by_key(|it| Reverse(it.version.label.sequence));
-        Ok(ContestedKey { claim, versions, record })
+        Ok(Some(ContestedKey { claim, versions, record }))
     }
 
-    /// Ends the overlooked set's ownership of `key`. Unless `is_merged`, which means that the other
-    /// owner has all its versions, the set keeps those as detached ones.
-    pub async fn release_contested_key(
-        &self,
-        key: &ContestedKey,
-        is_merged: bool,
-    ) -> Result<(), StoreError> {
+    /// Removes `key` from the overlooked set. The other owner must have its versions.
+    pub async fn abandon_key(&self, key: &ContestedKey) -> Result<(), StoreError> {
         let ContestedKey { claim, versions, record: expected } = key;
         // If a concurrent reset has restored the forward, `claim` has the only copy.
         let exclude_forward = |record: &mut KeyRecord| {
@@ -99,18 +62,16 @@ impl Gateway {
         if !self.locate_home(&claim.name).change_record_idempotently(exclude_forward).await? {
             return Ok(());
         }
-        for retired in versions.iter().filter(|_| is_merged) {
+        for retired in versions {
             claim.set.delete_orphaned_version(&claim.name, retired.version.label).await?;
         }
-        let release = |record: &mut KeyRecord| {
-            if record == expected && is_merged {
+        let abandon = |record: &mut KeyRecord| {
+            if record == expected {
                 record.abandon_key();
-            } else if record == expected {
-                record.detach_key();
             }
             if claim.is_owner(record) { Err(StoreError::Contended) } else { Ok(()) }
         };
-        claim.set.change_register(claim.register, release).await
+        claim.set.change_register(claim.register, abandon).await
     }
 }
 

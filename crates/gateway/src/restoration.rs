@@ -27,7 +27,9 @@ impl Gateway {
         set: &SetClient,
         home: SetId,
     ) -> Result<BTreeSet<ObjectKey>, StoreError> {
-        list_indexed_keys(set, &format_claim_scope(Some(home))).await
+        let names = list_set_names(set, &[&format_claim_scope(Some(home))]).await?;
+        let names = names.iter().filter_map(|name| name.split_once('/'));
+        Ok(names.map(|(bucket, key)| ObjectKey::new(bucket, key)).collect())
     }
 
     /// Makes the new home of `key` forward to `set` if that owns it. Otherwise it keeps `set` from
@@ -111,20 +113,6 @@ impl Gateway {
     ) -> Result<Vec<RetiredVersion>, StoreError> {
         let (owner, record) = self.locate_key(key).await?;
         self.list_owner_versions(&owner, &record, excluded).await
-    }
-
-    /// Returns the versions of `key` that have [`RetiredVersion::unconfirmed_sources`].
-    pub async fn list_unconfirmed_versions(
-        &self,
-        key: &ObjectKey,
-    ) -> Result<Vec<RetiredVersion>, StoreError> {
-        let (owner, record) = self.locate_key(key).await?;
-        if !record.has_unconfirmed_versions() {
-            return Ok(Vec::new());
-        }
-        let mut versions = self.list_owner_versions(&owner, &record, &[].into()).await?;
-        versions.retain(|version| !version.unconfirmed_sources.is_empty());
-        Ok(versions)
     }
 
     /// Like [`Self::list_other_versions`], for the `record` that `owner` has.
@@ -257,16 +245,6 @@ impl Gateway {
             }
         }
     }
-}
-
-/// Returns the keys whose `bucket/key` follows `scope` in the index of `set`.
-pub(crate) async fn list_indexed_keys(
-    set: &SetClient,
-    scope: &str,
-) -> Result<BTreeSet<ObjectKey>, StoreError> {
-    let names = list_set_names(set, &[scope]).await?;
-    let names = names.iter().filter_map(|name| name.split_once('/'));
-    Ok(names.map(|(bucket, key)| ObjectKey::new(bucket, key)).collect())
 }
 
 async fn read_view(

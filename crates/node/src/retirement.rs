@@ -19,8 +19,6 @@ use tokio::time::{sleep, timeout};
 use crate::node::Node;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest mean interval between two attempts to merge a detached key.
-const MAX_MERGE_INTERVAL: Duration = Duration::from_mins(1);
 /// The longest time by which a stalled disk delays the start of a node. It covers a slow disk, whose
 /// label may be the only one that has a retirement.
 const LABEL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -95,28 +93,6 @@ pub(crate) async fn include_overlooked_sets(node: Arc<Node>) {
         // Status reports the unfinished reset.
         if let Err(error) = node.administration.include_overlooked_sets().await {
             tracing::warn!(%error, "restoring the forwards to added sets failed");
-        }
-    }
-}
-
-/// About one node of the cluster tries in each interval.
-pub(crate) async fn merge_detached_keys(node: Arc<Node>) {
-    let cluster = &node.cluster;
-    let interval = cluster.config.garbage.sweep_interval.min(MAX_MERGE_INTERVAL);
-    loop {
-        sleep(interval).await;
-        let (retirements, node_count) =
-            (cluster.get_retirements(), cluster.get_map().list_nodes().len() as u64);
-        for set in cluster
-            .list_sets()
-            .iter()
-            .filter(|set| retirements.is_overlooked(set.id) && !set.is_retired())
-        {
-            if cluster.environment.generate_u64().is_multiple_of(node_count)
-                && let Err(error) = node.administration.merge_detached_keys(set).await
-            {
-                tracing::warn!(%error, set = set.id.0, "merging the detached keys failed");
-            }
         }
     }
 }

@@ -236,12 +236,6 @@ fn update_entries(
 ) -> Result<()> {
     for entry in entries {
         let update = updates.iter().find(|update| update.upload_id == entry.upload_id);
-        // Only the cluster had this version, so no call lists it after its removal.
-        if update.is_none() && matches!(entry.state, SalvageState::Outdated | SalvageState::Removed)
-        {
-            entry.state = SalvageState::Removed;
-            continue;
-        }
         let mut update = update
             .with_context(|| format!("{}: the key or the old disks have changed", entry.key))?
             .clone();

@@ -291,7 +291,9 @@ async fn salvage_restores_the_settings_after_the_survivors_are_erased() -> Resul
     Ok(())
 }
 
-async fn check_deletions_between_two_resets(erases_survivors: bool) -> Result<()> {
+#[tokio::test]
+async fn second_salvage_removes_a_salvaged_version_whose_deletion_the_survivors_missed()
+-> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     client.create_bucket("versioned").await?;
     client.set_versioning("versioned", "Enabled").await?;
@@ -305,9 +307,6 @@ async fn check_deletions_between_two_resets(erases_survivors: bool) -> Result<()
     client.delete_object(BUCKET, "master").await?;
     client.delete_version("versioned", "master", &deleted_id).await?;
     let old_disks = &replace_other_disks_and_reset(cluster).await?;
-    if erases_survivors {
-        erase_survivors(cluster).await?;
-    }
 
     check_salvage(cluster, old_disks, "--yes", (0, "removed: 2")).await?;
     assert_eq!(client.get_object("versioned", "master").await?, "kept");
@@ -316,56 +315,7 @@ async fn check_deletions_between_two_resets(erases_survivors: bool) -> Result<()
 }
 
 #[tokio::test]
-async fn second_salvage_removes_a_salvaged_version_whose_deletion_the_survivors_missed()
--> Result<()> {
-    check_deletions_between_two_resets(false).await
-}
-
-#[tokio::test]
-async fn second_salvage_repeats_a_missed_deletion_after_the_survivors_are_erased() -> Result<()> {
-    check_deletions_between_two_resets(true).await
-}
-
-fn create_tagging_request(method: Method, key: &str) -> Request {
-    Request::new(method, format!("/{BUCKET}/{key}")).with_query("tagging", "")
-}
-
-#[tokio::test]
-async fn salvage_repeats_a_missed_deletion_after_the_survivors_are_erased() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
-    client.create_bucket("versioned").await?;
-    client.set_versioning("versioned", "Enabled").await?;
-    for key in ["deleted", "rewritten", "tagged-before", "tagged-after"] {
-        client.put_object(BUCKET, key, "content").await?;
-    }
-    let kept_id = client.put_version("versioned", "master", "kept").await?;
-    let deleted_id = client.put_version("versioned", "master", "deleted").await?;
-    let client = &stop_survivors(cluster).await?;
-    client.delete_object(BUCKET, "deleted").await?;
-    client.delete_object(BUCKET, "rewritten").await?;
-    client.delete_version("versioned", "master", &deleted_id).await?;
-    client.send(&create_tagging_request(Method::PUT, "tagged-before").with_body(TAGS)).await?;
-    let old_disks = &replace_other_disks_and_reset(cluster).await?;
-    client.put_object(BUCKET, "rewritten", "later").await?;
-    let later_id = client.put_version("versioned", "master", "later").await?;
-    client.send(&create_tagging_request(Method::PUT, "tagged-after").with_body(TAGS)).await?;
-    erase_survivors(cluster).await?;
-
-    check_salvage(cluster, old_disks, "--yes", (0, "removed: 3")).await?;
-    check_salvage(cluster, old_disks, "--yes", (0, "no version")).await?;
-    assert_eq!(client.get_object(BUCKET, "deleted").await.unwrap_err().get_code(), "NoSuchKey");
-    assert_eq!(client.get_object(BUCKET, "rewritten").await?, "later");
-    let versions = client.list_versions("versioned", 10).await?;
-    assert_eq!(Vec::from_iter(versions.into_iter().map(|it| it.version_id)), [later_id, kept_id]);
-    for key in ["tagged-before", "tagged-after"] {
-        let tags = client.send(&create_tagging_request(Method::GET, key)).await?.get_text();
-        assert!(tags.contains("later"), "{key} has {tags}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn disks_of_an_earlier_generation_remove_no_unconfirmed_version() -> Result<()> {
+async fn disks_of_an_earlier_generation_remove_no_later_version() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     client.put_object(BUCKET, "master", "deleted").await?;
     client.delete_object(BUCKET, "master").await?;

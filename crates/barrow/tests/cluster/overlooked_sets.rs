@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use barrow_client::{Client, Content};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
 use serde_json::Value;
 
@@ -128,7 +128,7 @@ async fn deletion_of_a_key_on_an_overlooked_set_stays_in_effect() -> Result<()> 
 }
 
 /// Like [`reset_without_added_set`], and then writes "later" to the key.
-async fn overwrite_key_of_overlooked_set(
+pub async fn overwrite_key_of_overlooked_set(
     prepare: impl AsyncFnOnce(&Client, &str) -> Result<()>,
 ) -> Result<(Cluster, Client, String)> {
     let (cluster, key) = reset_without_added_set(prepare).await?;
@@ -197,30 +197,7 @@ async fn home_without_space_for_an_overlooked_version_serves_again() -> Result<(
     })
     .await?;
     assert_eq!(wait_for_answer(async || client.get_object(BUCKET, key).await).await??, "later");
-
-    cluster.clear_fault("all").await?;
-    wait_for_empty_added_set(cluster).await?;
-    let ids = list_versions(client).await?;
-    Ok(client.verify_version(BUCKET, key, &ids[1], Content::new(1, 64 << 20)).await?)
-}
-
-#[tokio::test]
-async fn key_whose_merge_has_failed_is_not_listed_after_its_deletion() -> Result<()> {
-    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |_, _| Ok(())).await?;
-    let disks = cluster.nodes[4..6].iter().flat_map(|node| &node.disks);
-    disks.flat_map(|disk| disk.find_files("shard")).try_for_each(fs::remove_file)?;
-    let remaining_shards = list_added_shards(cluster);
-    start_added_nodes(cluster, 2).await?;
-
-    wait_for_answer(async || client.delete_object(BUCKET, key).await).await??;
-    assert!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.is_empty());
-    assert!(remaining_shards.iter().all(|path| path.exists()), "a kept version has lost a shard");
-    for version in wait_for_answer(async || client.list_versions(BUCKET, 10).await).await?? {
-        let id = &version.version_id;
-        wait_for_answer(async || client.delete_version(BUCKET, key, id).await).await??;
-    }
-    wait_for_answer(async || client.delete_bucket(BUCKET).await).await??;
-    wait_for_empty_added_set(cluster).await
+    Ok(())
 }
 
 #[tokio::test]
@@ -255,4 +232,23 @@ async fn merge_that_fails_after_its_first_step_is_repeated() -> Result<()> {
     wait_for_empty_added_set(cluster).await?;
     let ids = list_versions(client).await?;
     Ok(client.verify_version(BUCKET, key, &ids[1], get_content()).await?)
+}
+
+#[tokio::test]
+async fn unreadable_overlooked_version_stops_no_older_one() -> Result<()> {
+    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |client, key| {
+        client.put_object(BUCKET, key, "inline").await?;
+        client.set_versioning(BUCKET, "Enabled").await?;
+        Ok(client.put_version(BUCKET, key, get_content()).await.map(drop)?)
+    })
+    .await?;
+    list_added_shards(cluster).into_iter().try_for_each(fs::remove_file)?;
+    cluster.start_nodes(4..8).await?;
+    wait_until("the oldest version is readable", || async {
+        let id = list_versions(client).await?.pop().unwrap_or_default();
+        let request =
+            Request::new(Method::GET, format!("/{BUCKET}/{key}")).with_query("versionId", &id);
+        Ok(client.send(&request).await?.get_text() == "inline")
+    })
+    .await
 }

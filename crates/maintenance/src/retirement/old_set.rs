@@ -177,10 +177,6 @@ impl<'a> OldSet<'a> {
                 let (_, known_members) = entry.or_insert_with(|| {
                     let mut retired = RetiredVersion::new(version, &records[0], &later_records);
                     bucket.iter().for_each(|bucket| retired.set_bucket(bucket));
-                    if count_readable_members(members) < MIN_DATABASE_COUNT {
-                        let disk = &members[0].disk;
-                        retired.unconfirmed_sources.push((disk.set, disk.generation));
-                    }
                     (retired, MemberSet::EMPTY)
                 });
                 *known_members = *known_members | collect_deciding_members(members);

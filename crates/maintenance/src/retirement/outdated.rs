@@ -19,14 +19,12 @@ use crate::administration::Administration;
 
 impl OldSet<'_> {
     /// Prepends the versions of `key` that were gone before the loss but are still on a few disks,
-    /// and tells the other `versions` what such disks have instead of them. The cluster's
-    /// `unconfirmed` versions stand for the survivors that supplied them, which may be erased or down.
+    /// and tells the other `versions` what such disks have instead of them.
     pub async fn add_outdated_versions(
         &self,
         retirements: &Retirements,
         key: &ObjectKey,
         home: &SetClient,
-        unconfirmed: &[RetiredVersion],
         versions: &mut Vec<OldVersion>,
     ) -> Result<(), StoreError> {
         for members in self.list_generations() {
@@ -38,24 +36,18 @@ impl OldSet<'_> {
             }
             let disks = members.iter().map(|member| read_key(slice::from_ref(member), key));
             let disks = try_join_all(disks).await?;
-            let source = (members[0].disk.set, members[0].disk.generation);
-            let inherited =
-                unconfirmed.iter().filter(|it| it.unconfirmed_sources.contains(&source));
-            let mut inherited = Vec::from_iter(inherited.map(|it| it.version.clone()));
-            if inherited.is_empty() && disks.iter().all(|disk| *disk == disks[0]) {
+            if disks.iter().all(|disk| *disk == disks[0]) {
                 continue;
             }
             let (record, latest) = read_key(members, key).await?;
-            inherited.retain(|version| !record.may_precede_version(version.label));
-            let (mut removed, inherited) = (BTreeMap::new(), (KeyRecord::default(), inherited));
-            let sources = disks.iter().map(|disk| (&disk.0, disk)).chain([(&record, &inherited)]);
-            for (writer_record, (own_record, copies)) in Vec::from_iter(sources) {
+            let mut removed = BTreeMap::new();
+            for (own_record, copies) in &disks {
                 let pages = read_pages(members, home, record.list_later_pages(own_record)).await?;
                 for copy in copies.iter().cloned() {
                     let id = copy.label.upload;
                     match latest.iter().find(|version| version.label.upload == id) {
                         // That may be a failed restoration of a version from an earlier generation.
-                        None if !writer_record.is_written_since_reset(copy.label)
+                        None if !own_record.is_written_since_reset(copy.label)
                             && !record.has_later_removal(own_record, &pages, copy.label) =>
                         {
                             let is_listed =

@@ -1,12 +1,12 @@
 //! Added sets that appear after a reset of all the sets that were known.
 //!
 //! Their keys were absent meanwhile, so clients may have changed some. Those have two owners, and
-//! their earlier versions move to the later one with the steps of a salvage. If one is unreadable or
-//! does not fit, the overlooked set keeps them all as *detached* versions, and the move is repeated.
+//! their earlier versions move to the later one with the steps of a salvage.
 
 use barrow_gateway::ContestedKey;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{FindOldDisks, OldVolume};
+use barrow_protocol::records::VersionPresence;
 use barrow_set_client::SetClient;
 use barrow_types::SetId;
 use futures::future::try_join_all;
@@ -17,9 +17,6 @@ use super::old_set::{OldSet, OldVersion};
 use super::reset::KEY_CONCURRENCY;
 use super::salvage::{SalvageState, Step};
 use crate::administration::Administration;
-
-/// The cluster version from which a key record may have detached versions.
-const DETACHED_KEY_VERSION: u16 = 4;
 
 impl Administration {
     /// Repeats the end of a reset that did not know of some added sets, once those have appeared.
@@ -69,40 +66,20 @@ impl Administration {
         Ok(())
     }
 
-    /// Repeats the merge of each key that the overlooked `set` has detached, even if another fails.
-    pub async fn merge_detached_keys(&self, set: &SetClient) -> Result<(), RetirementError> {
-        let mut result = Ok(());
-        for name in self.gateway.list_detached_keys(set).await? {
-            if let Some(key) = self.gateway.read_detached_key(&name, set).await? {
-                result = result.and(self.merge_key(&key).await);
-            }
-        }
-        result
-    }
-
-    /// The successors may be pending meanwhile, so it fails only if a repetition can succeed.
+    /// The successors are pending meanwhile, so it fails only if a repetition can succeed.
     async fn merge_key(&self, key: &ContestedKey) -> Result<(), RetirementError> {
-        use StoreError::{DiskUnreachable, OutcomeUnknown};
         let set = &key.claim.set;
         let replies = self.call_all_disks(set, |it| FindOldDisks(OldVolume::Position(it.index)));
         let disks = OldSet::new(&self.cluster, replies.await?.concat());
         match self.copy_versions(key, &disks).await {
-            Ok(true) => return Ok(self.gateway.release_contested_key(key, true).await?),
-            Err(error)
-                if error.is_transient()
-                    || matches!(error, DiskUnreachable { .. } | OutcomeUnknown) =>
-            {
-                return Err(error.into());
-            }
+            Ok(true) => self.gateway.abandon_key(key).await?,
+            Err(error) if is_repeatable(&error) => return Err(error.into()),
             result => tracing::error!(
                 key = %key.claim.name,
                 set = set.id.0,
                 error = result.err().map(tracing::field::display),
                 "cannot move all versions of the key, so the set keeps them"
             ),
-        }
-        if self.cluster.versions.get_write_version() >= DETACHED_KEY_VERSION {
-            self.gateway.release_contested_key(key, false).await?;
         }
         Ok(())
     }
@@ -113,18 +90,42 @@ impl Administration {
         key: &ContestedKey,
         disks: &OldSet<'_>,
     ) -> Result<bool, StoreError> {
-        let mut is_complete = true;
+        let mut result = Ok(true);
         for retired in key.versions.iter().cloned() {
             let files =
                 OldFiles::new(disks, key.claim.get_upload_ref(retired.version.label.upload));
             let old = OldVersion { retired, is_from_quorum: true, is_outdated: false };
-            let mut state = SalvageState::Restorable;
-            while state == SalvageState::Restorable {
-                let step = &mut Step { set: self.cluster.get_set(key.claim.home), deadline: None };
-                (state, _) = self.salvage_version(&files, &old, Some(step)).await?;
+            match self.copy_version(key, &files, &old).await {
+                Err(error) if is_repeatable(&error) => return Err(error),
+                Ok(true) => {}
+                failure => result = failure,
             }
-            is_complete &= matches!(state, SalvageState::Restored | SalvageState::Superseded);
         }
-        Ok(is_complete)
+        result
     }
+
+    async fn copy_version(
+        &self,
+        key: &ContestedKey,
+        files: &OldFiles<'_>,
+        old: &OldVersion,
+    ) -> Result<bool, StoreError> {
+        loop {
+            let step = &mut Step { set: self.cluster.get_set(key.claim.home), deadline: None };
+            match self.salvage_version(files, old, Some(step)).await?.0 {
+                SalvageState::Restorable => {}
+                // An absent bucket also gives this state, but only the key's log proves a deletion.
+                SalvageState::Superseded => {
+                    let (_, presence) = self.gateway.check_presence(&old.retired).await?;
+                    return Ok(presence == VersionPresence::Superseded);
+                }
+                state => return Ok(state == SalvageState::Restored),
+            }
+        }
+    }
+}
+
+fn is_repeatable(error: &StoreError) -> bool {
+    error.is_transient()
+        || matches!(error, StoreError::DiskUnreachable { .. } | StoreError::OutcomeUnknown)
 }

@@ -289,12 +289,9 @@ impl Administration {
         key: &ObjectKey,
     ) -> Result<Vec<OldVersion>, StoreError> {
         let mut versions = old_set.list_versions(key).await?;
-        let unconfirmed = self.gateway.list_unconfirmed_versions(key).await?;
         let retirements = self.cluster.get_retirements();
         let home = self.gateway.get_home_set(RegisterId::for_key(key));
-        old_set
-            .add_outdated_versions(&retirements, key, &home, &unconfirmed, &mut versions)
-            .await?;
+        old_set.add_outdated_versions(&retirements, key, &home, &mut versions).await?;
         let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
         for retired in self.gateway.list_other_versions(key, &known_ids).await? {
             let version = OldVersion { retired, is_from_quorum: false, is_outdated: false };

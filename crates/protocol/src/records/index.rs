@@ -6,7 +6,6 @@
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
 //! | `d` bucket `/` key | None. The key has logged a deletion since the reset of a set |
 //! | `e` index `/` bucket `/` key | None. The set has that page of the key's log |
-//! | `m` bucket `/` key | None. The set has detached versions of the key |
 //! | `r` bucket | [`BucketSummary`] of the set's copy |
 //! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
@@ -33,7 +32,6 @@ pub const BUCKET_SCOPE: &str = "b";
 pub const BUCKET_COPY_SCOPE: &str = "r";
 pub const CHANGED_BUCKET_SCOPE: &str = "s";
 pub const CHANGE_LOG_SCOPE: &str = "d";
-pub const DETACHED_KEY_SCOPE: &str = "m";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
 pub const ALL_UPLOADS_SCOPE: &str = "u";
 
@@ -90,11 +88,7 @@ impl KeyRecord {
             let key = format!("{}{bucket}/{key}", format_claim_scope(home)).into();
             entries.push(IndexEntry { key, summary: Bytes::new() });
         }
-        if self.is_detached() {
-            let key = format!("{DETACHED_KEY_SCOPE}{bucket}/{key}").into();
-            entries.push(IndexEntry { key, summary: Bytes::new() });
-            entries.extend(self.create_unlisted_entry());
-        } else if let Some((object, label)) = self.get_object().zip(self.get_current_label()) {
+        if let Some((object, label)) = self.get_object().zip(self.get_current_label()) {
             entries.push(create_entry(
                 format_object_scope(bucket) + key,
                 &ObjectSummary::new(object, label, self.has_history()),

@@ -3,9 +3,7 @@
 //! Any change may set them. They are stored only once the cluster writes version 4, so a reader
 //! must accept their default values in a record of any age.
 
-use std::collections::BTreeMap;
-
-use barrow_types::{SetGeneration, SetId, Timestamp, UploadId};
+use barrow_types::{Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
@@ -22,10 +20,6 @@ pub(super) struct Extension {
     identical_uploads: Option<(UploadId, UploadId)>,
     /// The latest date of an object whose predecessor has a date in the same second.
     pub last_shared_date: Option<Timestamp>,
-    /// The lowest and the highest sequence that were restored from fewer than 4 disks of a retired set.
-    pub unconfirmed_sequences: BTreeMap<(SetId, SetGeneration), (u64, u64)>,
-    /// See [`KeyRecord::detach_key`].
-    pub is_detached: bool,
 }
 
 impl Extension {

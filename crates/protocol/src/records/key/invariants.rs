@@ -29,14 +29,8 @@ impl KeyRecord {
     }
 
     fn check_ownership(&self, previous: &Self) -> Invariants {
-        let keeps_detached_versions = self.is_detached()
-            && (previous.is_detached() || self.restoration_count > previous.restoration_count)
-            && self.current == previous.current
-            && self.uploads.is_empty();
         require_invariant(
-            self.is_empty()
-                || self.is_owner(self.get_claimed_home().is_none())
-                || keeps_detached_versions,
+            self.is_empty() || self.is_owner(self.get_claimed_home().is_none()),
             "only the owner has versions or uploads",
         )?;
         let is_readopted = matches!(

@@ -135,8 +135,7 @@ impl KeyRecord {
         home.filter(|_| invitation.is_some() || self.is_owner(false))
     }
 
-    /// Returns the generation in which this set may adopt `key`, or `None` if it is the owner or
-    /// has detached versions.
+    /// Returns the generation in which this set may adopt `key`, or `None` if it is the owner.
     ///
     /// An invitation precedes its forward, so a scan of the other sets finds every key that a lost
     /// home may have forwarded, even if the gateway has paused before the adoption.
@@ -146,7 +145,7 @@ impl KeyRecord {
         home: SetId,
         generation: Generation,
     ) -> Option<Generation> {
-        if self.is_owner(false) || self.is_detached() {
+        if self.is_owner(false) {
             return None;
         }
         self.key.clone_from(key);
@@ -228,30 +227,13 @@ impl KeyRecord {
         }
     }
 
-    /// Ends the ownership of a set that a reset has overlooked, and drops its uploads. The record keeps
-    /// its versions and their files, which no request or listing sees.
-    pub fn detach_key(&mut self) {
-        if let Ownership::Owned(generation) = self.get_ownership() {
-            self.placement.ownership = Ownership::Released(generation);
-            self.restoration_count += 1;
-            self.uploads.clear();
-            self.extension.is_detached = true;
-        }
-    }
-
-    /// Returns whether the record still has versions after [`Self::detach_key`].
-    pub fn is_detached(&self) -> bool {
-        self.extension.is_detached
-    }
-
-    /// Like [`Self::detach_key`], but also drops the versions.
+    /// Ends the ownership of a set that a reset has overlooked, and drops its uploads and versions.
     pub fn abandon_key(&mut self) {
-        self.detach_key();
-        if !std::mem::take(&mut self.extension.is_detached) {
-            return;
-        }
+        let Ownership::Owned(generation) = self.get_ownership() else { return };
+        self.placement.ownership = Ownership::Released(generation);
         self.restoration_count += 1;
         self.take_current();
+        self.uploads.clear();
         while let Some(update) = self.get_updates().first() {
             self.evict_update(update.revision);
         }

@@ -3,7 +3,6 @@
 mod presence;
 #[cfg(test)]
 mod tests;
-mod unconfirmed;
 
 use barrow_types::{
     ObjectData, ObjectKey, RetentionMode, SetGeneration, SetId, TimeBounds, Timestamp, UploadId,
@@ -26,8 +25,6 @@ pub struct RetiredVersion {
     /// What a few of the disks have instead of the key's true versions: replaced null versions, and
     /// this one with earlier tags.
     pub outdated_versions: Vec<Version>,
-    /// The retired sets of which fewer than 4 disks have supplied the version.
-    pub unconfirmed_sources: Vec<(SetId, SetGeneration)>,
     /// `None` if the key had no history.
     versioning: Option<VersioningState>,
     /// A change in any higher generation is later than the version's record.
@@ -51,7 +48,6 @@ impl RetiredVersion {
         let versioning = record.history.as_ref().map(|history| history.state);
         Self {
             key: record.key.clone(),
-            unconfirmed_sources: record.list_unconfirmed_sources(version.label),
             version,
             bucket_generation: None,
             is_versioning_enabled: versioning
@@ -166,7 +162,6 @@ impl KeyRecord {
         self.restoration_count += 1;
         self.reserve_upload_number(label.upload);
         self.uploads.retain(|upload| upload.id != label.upload);
-        self.record_unconfirmed_sources(retired);
 
         let is_newest = self.current.is_none_or(|current| self.is_newer(retired, label, current));
         let previous = if is_newest { self.take_current() } else { Some(version.clone()) };

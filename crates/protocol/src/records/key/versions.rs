@@ -190,7 +190,12 @@ impl KeyRecord {
         initiated: Option<Timestamp>,
         policy: &WritePolicy,
     ) -> VersionLabel {
-        let is_null = self.adopt_policy(policy) != VersioningStatus::Enabled;
+        let status = self.adopt_policy(policy);
+        if let Some(null) = self.find_null_label().filter(|_| status == VersioningStatus::Suspended)
+        {
+            self.log_restored_change(null, VersionChange::Deletion);
+        }
+        let is_null = status != VersioningStatus::Enabled;
         let modified = self.assign_date(initiated, policy);
         let previous = self.take_current();
         let (sequence, published) =

@@ -119,8 +119,7 @@ impl Versioned for HistorySummary {
 impl KeyRecord {
     pub(crate) fn list_history_entries(&self) -> impl Iterator<Item = IndexEntry> {
         let ObjectKey { bucket, key } = self.get_key();
-        let summary = self.summarize_history().filter(|_| !self.is_detached());
-        let history = summary.map(|summary| IndexEntry {
+        let history = self.summarize_history().map(|summary| IndexEntry {
             key: (format_history_scope(bucket) + key).into(),
             summary: encode_summary(&summary),
         });
@@ -129,12 +128,6 @@ impl KeyRecord {
             summary: encode_value(&update.revision),
         });
         history.into_iter().chain(unflushed)
-    }
-
-    /// Indexes the current object like a noncurrent one, so that only repair and status see it.
-    pub(crate) fn create_unlisted_entry(&self) -> Option<IndexEntry> {
-        let (object, label) = self.get_object().zip(self.get_current_label())?;
-        Some(create_object_entry(self.get_key(), label, "", Some(object)))
     }
 
     pub(crate) fn list_update_entries(&self) -> impl Iterator<Item = IndexEntry> {

@@ -332,3 +332,14 @@ fn record_without_a_new_generation_takes_the_version_of_its_open_upload() {
     assert_eq!(restore_version(record, &retired), Missing);
     assert!(record.get_uploads().is_empty());
 }
+
+#[test]
+fn suspended_namesake_supersedes_a_null_version_that_it_has_seen() {
+    let mut retired = put_object(&mut KeyRecord::default(), create_policy(false, 1000));
+    retired.is_versioning_enabled = true;
+    let (record, mut policy) = (&mut create_successor(), create_policy(true, 9500));
+    restore_version(record, &retired);
+    policy.state.versioning.status = VersioningStatus::Suspended;
+    put_object(record, policy);
+    assert_eq!(restore_version(record, &retired), Superseded);
+}
