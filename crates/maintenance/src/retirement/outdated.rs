@@ -7,7 +7,7 @@ use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{ChangePage, DeleteRequest, KeyRecord, RetiredVersion, Version};
 use barrow_set_client::SetClient;
-use barrow_types::{MemberSet, ObjectKey, RegisterId, Retirements, UploadId};
+use barrow_types::{MemberSet, ObjectKey, RegisterId, Retirements, SetGeneration, UploadId};
 use futures::future::try_join_all;
 
 use super::old_member::OldMember;
@@ -70,7 +70,10 @@ impl OldSet<'_> {
                 }
             }
             for (id, version) in removed {
-                if may_be_acknowledged_removal(members, &disks, id) {
+                // The disks from before a reset by 0.2.0 share this generation with the later ones.
+                let is_later = members[0].disk.generation == SetGeneration::FIRST
+                    && !record.has_reached_date(version.label);
+                if !is_later && may_be_acknowledged_removal(members, &disks, id) {
                     versions.retain(|old| old.retired.version.label.upload != id);
                     add_outdated_version(versions, &version, |it| {
                         it.label.is_null && version.label.is_null

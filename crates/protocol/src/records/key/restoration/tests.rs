@@ -343,3 +343,12 @@ fn suspended_namesake_supersedes_a_null_version_that_it_has_seen() {
     put_object(record, policy);
     assert_eq!(restore_version(record, &retired), Superseded);
 }
+
+#[test]
+fn record_of_an_earlier_history_has_not_reached_a_version_with_the_same_number() {
+    let (earlier, later) = (&mut KeyRecord::default(), &mut KeyRecord::default());
+    let deleted = put_object(earlier, create_policy(false, 1000));
+    delete_version(earlier, &deleted);
+    let versions = [deleted, put_object(later, create_policy(false, 5000))];
+    assert_eq!(versions.map(|it| earlier.has_reached_date(it.version.label)), [true, false]);
+}
