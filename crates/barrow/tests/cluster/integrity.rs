@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use barrow_client::{Content, Method, Request};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_disk::ShardFooter;
 use barrow_erasure::{BLOCK_SIZE, PartEncoder, PartIdentity, STRIPE_SIZE};
 use barrow_testkit::{Cluster, Disk, Network, wait_until};
@@ -56,6 +56,18 @@ impl Fixture {
         let first_index = shards.iter().position(|(_, bytes)| bytes.starts_with(&first_bytes));
         shards.rotate_left(first_index.context("no shard starts with the part's first bytes")?);
         Ok(Self { cluster, content, shards })
+    }
+
+    fn find_node(&self, shard_index: usize) -> usize {
+        let path = Some(self.shards[shard_index].0.clone());
+        self.cluster.list_disks().iter().position(|disk| find_shard_file(disk) == path).unwrap()
+    }
+
+    /// Leaves 10 shards without cross-checksums, and returns a client of one remaining node.
+    async fn leave_ten_old_shards(&self) -> Result<Client> {
+        self.overwrite_shards(self.content, 2)?;
+        self.cluster.kill_nodes([10, 11].map(|index| self.find_node(index))).await?;
+        Ok(self.cluster.create_node_client(self.find_node(0)))
     }
 
     /// Changes one block and keeps its checksum valid.
@@ -228,12 +240,8 @@ async fn errors_that_cancel_in_the_only_spare_shard_are_not_served() -> Result<(
     let mut wrong_body = fixture.content.to_bytes().to_vec();
     let block_size = wrong_body.len() / 8;
     [1, 2].into_iter().for_each(|index| wrong_body[index * block_size] ^= 8 ^ index as u8);
-    let find_node = |shard_index: usize| {
-        let path = Some(fixture.shards[shard_index].0.clone());
-        fixture.cluster.list_disks().iter().position(|disk| find_shard_file(disk) == path).unwrap()
-    };
-    let client = fixture.cluster.create_node_client(find_node(0));
-    fixture.cluster.kill_nodes((9..12).map(find_node)).await?;
+    let client = fixture.cluster.create_node_client(fixture.find_node(0));
+    fixture.cluster.kill_nodes((9..12).map(|index| fixture.find_node(index))).await?;
 
     let identity = PartIdentity::new(upload.id, part.number, part.version);
     let mut encoder = PartEncoder::new(identity).with_cluster_version(2);
@@ -247,6 +255,34 @@ async fn errors_that_cancel_in_the_only_spare_shard_are_not_served() -> Result<(
         Ok(error.expect("wrong bytes were served").get_status().map(u16::from) == Some(500))
     })
     .await
+}
+
+#[tokio::test]
+async fn concurrent_ranges_avoid_a_wrong_shard_among_ten_old_ones() -> Result<()> {
+    let fixture = Fixture::new().await?;
+    let client = &fixture.leave_ten_old_shards().await?;
+    fixture.falsify_block(3, 2)?;
+    let request = &Request::for_object(Method::GET, BUCKET, KEY).with_header("range", "bytes=0-99");
+    let read_range = async |index: u64| {
+        // Some readers must start while others have already excluded the wrong shard.
+        tokio::time::sleep(std::time::Duration::from_millis(20 * index)).await;
+        client.send_once(request).await.map(|response| response.status.as_u16()).ok()
+    };
+    let statuses = futures::future::join_all((0..100).map(read_range)).await;
+    ensure!(!statuses.contains(&Some(500)) && statuses.contains(&Some(206)), "{statuses:?}");
+    Ok(())
+}
+
+/// Returns whether an intact range of 10 old shards can be read while another stripe has 7 blocks.
+pub async fn read_range_beside_unreadable_stripe() -> Result<bool> {
+    let fixture = Fixture::with_size(MIB).await?;
+    let client = fixture.leave_ten_old_shards().await?;
+    fixture.shards[..3].iter().try_for_each(|(path, _)| overwrite_file(path, b"damaged"))?;
+    let start = STRIPE_SIZE as u64;
+    match client.verify_range(BUCKET, KEY, fixture.content, start..start + 100).await {
+        Err(error) if error.get_status().map(u16::from) == Some(503) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
 }
 
 #[tokio::test]

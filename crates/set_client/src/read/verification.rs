@@ -95,14 +95,35 @@ impl SetClient {
             hasher.append_chunks(window.extract_data(&shards)).await;
             hasher.matches_part(part).await
         } else {
-            let read = || self.clone().read_stripe_crcs(request.clone());
-            let expected = self.resources.stripe_crcs.run_task(&self.environment, window, read);
-            expected.await?.is_some_and(|expected| {
+            self.load_stripe_crcs(request).await?.is_some_and(|expected| {
                 expected[window.get_stripes().start as usize..]
                     .starts_with(&compute_stripe_crcs(window, &shards))
             })
         };
         Ok(is_correct.then_some(shards))
+    }
+
+    /// Shares [`Self::read_stripe_crcs`] with the other readers of the part.
+    async fn load_stripe_crcs(
+        &self,
+        request: &FetchRequest,
+    ) -> Result<Option<StripeCrcs>, StoreError> {
+        loop {
+            let mut is_own_task = false;
+            let read = || {
+                is_own_task = true;
+                self.clone().read_stripe_crcs(request.clone())
+            };
+            let crcs = self
+                .resources
+                .stripe_crcs
+                .run_task(&self.environment, &request.window, read)
+                .await?;
+            // Another reader's task may have used a wrong shard that `request.sources` excludes.
+            if crcs.is_some() || is_own_task || request.sources == MemberSet::ALL {
+                return Ok(crcs);
+            }
+        }
     }
 
     /// Reads the whole part of `request`. Returns `None` if it does not match its digest.

@@ -24,3 +24,9 @@ async fn list_keys_without_commit_marks() -> Result<bool> {
 async fn seven_disks_and_a_full_one_serve_the_changes_that_it_missed() {
     assert!(list_keys_without_commit_marks().await.unwrap(), "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn intact_range_of_ten_old_shards_is_served_beside_an_unreadable_stripe() {
+    assert!(crate::integrity::read_range_beside_unreadable_stripe().await.unwrap(), "known issue");
+}
