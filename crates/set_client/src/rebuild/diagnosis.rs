@@ -5,11 +5,13 @@
 //! which members the next pass excludes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use barrow_disk::IoClass;
 use barrow_erasure::{CHECKSUM_SIZE, STORED_BLOCK_SIZE, ShardSegment};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock, RecordDecoding};
+use barrow_protocol::records::FileRetention;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use sha2::{Digest, Sha256};
@@ -20,6 +22,9 @@ use super::recoder::PartRecoder;
 use crate::client::SetClient;
 use crate::read::fetch::FetchRequest;
 use crate::read::window::{Window, WindowShards};
+
+/// The pauses before each further attempt to discard a wrong shard. After them, scrub finds it again.
+const DISCARD_RETRY_DELAYS_S: [u64; 7] = [5, 10, 20, 40, 120, 600, 3600];
 
 /// The result of one pass.
 #[derive(Default)]
@@ -51,7 +56,12 @@ impl SetClient {
             self.report_undecodable_part(upload, part).await;
             return Ok(None);
         };
-        let wrong = self.discard_differing_shards(upload, part, comparison, class).await;
+        let wrong = comparison.differences.keys().copied().collect();
+        if !self.discard_differing_shards(upload, part, comparison, class).await {
+            let window = Window { upload, part: part.clone(), range: 0..part.size };
+            let retry = || self.clone().retry_discard(upload, part.clone());
+            drop(self.resources.discard_retries.run_task(&self.environment, &window, retry));
+        }
         self.record_decoding(upload, part, false).await;
         Ok(Some(wrong))
     }
@@ -72,6 +82,28 @@ impl SetClient {
         Ok(is_undecodable)
     }
 
+    /// Repair may restore the other shards without reading a wrong one that was kept for them.
+    async fn retry_discard(
+        self,
+        upload: UploadRef,
+        part: PartInfo,
+    ) -> Result<Option<()>, StoreError> {
+        for delay_s in DISCARD_RETRY_DELAYS_S {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            if matches!(self.read_retention(upload).await, Ok(FileRetention::Nothing)) {
+                break;
+            }
+            if let Ok(Some(comparison)) =
+                self.find_matching_pass(upload, &part, IoClass::Repair).await
+                && self.discard_differing_shards(upload, &part, comparison, IoClass::Repair).await
+            {
+                break;
+            }
+        }
+        // An outcome without a value lets a later diagnosis start another task.
+        Ok(None)
+    }
+
     /// Sends the result to all members, and waits briefly for those that have not failed.
     async fn record_decoding(&self, upload: UploadRef, part: &PartInfo, is_undecodable: bool) {
         if self.get_write_version() >= 4 {
@@ -81,19 +113,19 @@ impl SetClient {
         }
     }
 
-    /// Returns the members whose shards differ in `comparison`, which must have a matching MD5.
+    /// Returns whether all shards that differ in `comparison` are discarded. Its MD5 must match.
     async fn discard_differing_shards(
         &self,
         upload: UploadRef,
         part: &PartInfo,
         comparison: Comparison,
         class: IoClass,
-    ) -> MemberSet {
+    ) -> bool {
         let wrong: MemberSet = comparison.differences.keys().copied().collect();
         if !wrong.is_empty() && (!comparison.incomplete - wrong).len() < READ_QUORUM {
             let remainder = self.compare_shards(upload, part, wrong, class).await;
             if !remainder.is_ok_and(|comparison| comparison.has_matching_md5) {
-                return wrong;
+                return false;
             }
         }
         let discards = comparison.differences.iter().map(|(&member, expected)| {
@@ -109,9 +141,7 @@ impl SetClient {
             );
             self.call_member(member, &DiscardWrongShard { upload, part: part.clone(), expected })
         });
-        // A shard whose disk does not answer is found again by the next read or scrub.
-        join_all(discards).await;
-        wrong
+        join_all(discards).await.iter().all(Result::is_ok)
     }
 
     /// Logs, counts and records that no shards of `part` give its digest, and returns the error for that.

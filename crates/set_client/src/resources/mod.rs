@@ -51,6 +51,7 @@ pub struct Resources {
     pub stripe_crcs: PartTasks<StripeCrcs>,
     /// The searches for the members whose shard of a part is wrong.
     pub diagnoses: PartTasks<MemberSet>,
+    pub discard_retries: PartTasks<()>,
     /// Moving average of the time that a successful shard read takes.
     pub typical_latency: Mutex<Duration>,
     /// The corrupt shards that this node is reporting to their disks.
@@ -74,6 +75,7 @@ impl Resources {
             rebuild_budget: RebuildBudget::default(),
             stripe_crcs: PartTasks::default(),
             diagnoses: PartTasks::default(),
+            discard_retries: PartTasks::default(),
             typical_latency: Mutex::default(),
             pending_reports: Mutex::default(),
         }

@@ -2,13 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use barrow_disk::{IoClass, UploadFile};
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::DiscardWrongShard;
 use barrow_protocol::reports::{Availability, Health};
 use barrow_types::{PartInfo, UploadRef};
 use tokio::time::sleep;
 
 use super::holder_counts::list_keys_at_risk;
 use super::status::{SECOND, Upload};
-use super::{ONE_SET, run_test};
+use super::{ONE_SET, drop_calls, run_test};
 use crate::client::Payload;
 use crate::workload::Workload;
 use crate::world::DamageKind;
@@ -80,5 +82,24 @@ fn undecodable_part_of_an_open_upload_is_reported_until_it_is_replaced() -> Resu
         upload.complete(replacement).await?;
         ensure!(workload.get_status().await?.health == Health::Healthy);
         check_records_are_empty(workload).await
+    })
+}
+
+#[test]
+fn wrong_shard_that_its_diagnosis_could_not_discard_is_repaired_later() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let (upload, part) = store_wrong_shards(workload, 1).await?;
+        upload.complete((&part).into()).await?;
+        let set = world.get_endpoint(world.nodes[1]).node.gateway.guess_owner(key, None).set;
+        let upload = UploadRef::new(key, upload.1);
+        let rule = drop_calls(world, |_, call| call.method == DiscardWrongShard::METHOD);
+        set.discard_wrong_shards(upload, &part, IoClass::Client).await?;
+        let (drive, path) = (&world.sets[0].drives[0], UploadFile::Shard(part).get_path(upload));
+        ensure!(!drive.has_intact_file(&path));
+        world.network.rules.remove_rule(rule);
+        sleep(60 * SECOND).await;
+        ensure!(drive.has_intact_file(&path), "the wrong shard was forgotten");
+        Ok(())
     })
 }
