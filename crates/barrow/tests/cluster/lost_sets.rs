@@ -16,7 +16,7 @@ pub const LOST_SET: SetId = SetId(1);
 /// A cluster of two sets without a common node, and a bucket whose home is [`LOST_SET`].
 pub struct Site {
     pub cluster: Cluster,
-    config: Config,
+    pub config: Config,
     pub bucket: String,
 }
 
