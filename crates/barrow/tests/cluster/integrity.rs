@@ -162,10 +162,9 @@ async fn verify_finds_wrong_data_and_parity_shards_and_has_them_repaired() -> Re
 #[tokio::test]
 async fn verify_locates_three_equal_errors_at_one_offset() -> Result<()> {
     let fixture = Fixture::new().await?;
-    for step in 0..8 {
-        [step % 3, 3 + step % 4, 7 + step % 5]
-            .into_iter()
-            .try_for_each(|index| fixture.falsify_bytes(index, 0))?;
+    let spread_triples = (0..8).map(|step| [step % 3, 3 + step % 4, 7 + step % 5]);
+    for triple in (2..12).map(|third_index| [0, 1, third_index]).chain(spread_triples) {
+        triple.into_iter().try_for_each(|index| fixture.falsify_bytes(index, 0))?;
         let verification = fixture.verify_object().await?;
         assert_eq!(verification["min_intact_shards"], 9, "{verification}");
         fixture.wait_until_restored().await?;

@@ -49,14 +49,13 @@ async fn upload_that_the_first_member_has_missed_is_repaired_before_status_is_he
 async fn first_member_without_outbound_connections_stops_no_work_and_no_report() -> Result<()> {
     let (mut cluster, _) = start_cluster().await?;
     let network = Network::install_relays(&mut cluster).await?;
-    let client = cluster.create_node_client(5);
+    let client = cluster.create_node_client(5).with_options(|it| it.max_attempts = 3)?;
     let upload = client.create_upload(BUCKET, "master").await?;
     client.put_object(BUCKET, "object", Content::new(2, MIB)).await?;
     cluster.wait_until_healthy().await?;
     network.set_refused_node(Some(0));
     cluster.kill_nodes(10..12).await?;
-    crate::wait_for_answer(async || client.upload_part(&upload, 1, Content::new(1, MIB)).await)
-        .await??;
+    client.upload_part(&upload, 1, Content::new(1, MIB)).await?;
     cluster.start_nodes(10..12).await?;
 
     wait_until("backfill has finished", || async { Ok(cluster.find_files("shard").len() == 24) })
