@@ -10,4 +10,5 @@
   because creation must work with only the bucket's home. It deletes nothing. If a set has no space for that record, a change is checked
   but not recorded, because a refusal would block the rule that frees the space.
 - **Cost.** One more swap for each such request, and a read if it has an invocation id. A client whose clock is behind sends it twice if another has just changed the bucket.
+  With 6 concurrent writers of one bucket's tags and 50 ms of disk latency, a tester of the fixes saw 13 of 24 get a retryable 503, against 1 timeout before.
 - **Test.** `delayed_change_of_a_bucket_undoes_no_later_one` in `s3_api/delayed_writes.rs`.

@@ -192,11 +192,12 @@ async fn exhaust_register_growth(cluster: &Cluster, client: &Client) -> Result<(
         versions.push((client.put_version(BUCKET, &key, Content::new(1, 2 * MIB)).await?, key));
     }
     fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
-    for (_, key) in &versions {
-        client.add_delete_marker(BUCKET, key).await?;
-    }
     // Each inline object returns to its key's record, and each large one leaves an empty register.
-    for (id, key) in markers.iter().chain(&versions) {
+    for (id, key) in &markers {
+        client.delete_version(BUCKET, key, id).await?;
+    }
+    for (id, key) in &versions {
+        client.add_delete_marker(BUCKET, key).await?;
         client.delete_version(BUCKET, key, id).await?;
     }
     Ok(())

@@ -38,7 +38,7 @@ impl<'a> OldFiles<'a> {
         let has_shard = |inventories: &OldInventories<'_>| {
             inventories.iter().any(|(_, it)| !it.committed.is_empty() || !it.corrupt.is_empty())
         };
-        has_shard(&self.list_inventories(has_shard).await) || self.has_skipped_files()
+        has_shard(&self.list_inventories().await) || self.has_skipped_files()
     }
 
     pub fn has_skipped_files(&self) -> bool {
@@ -80,33 +80,12 @@ impl<'a> OldFiles<'a> {
         reads.filter_map(std::future::ready).next().await
     }
 
-    /// Skips the disks that lag behind inventories which satisfy `is_enough`.
-    pub async fn list_inventories(
-        &self,
-        is_enough: impl Fn(&OldInventories<'a>) -> bool,
-    ) -> OldInventories<'a> {
-        let (members, name) = (&self.old_set.members, "the directory");
+    /// Waits for every disk, because any may have a block that the others lack.
+    pub async fn list_inventories(&self) -> OldInventories<'a> {
         let create_call = |disk| ListOldFiles { disk, upload: self.upload };
-        let list_files = |index: usize| async move {
-            (index, self.read_file(&members[index], name, create_call).await)
-        };
-        let mut listings: FuturesUnordered<_> = (0..members.len()).map(list_files).collect();
-        let (mut unanswered, mut inventories) = (BTreeSet::from_iter(0..members.len()), Vec::new());
-        loop {
-            match timeout(PartSalvage::STRAGGLER_TIMEOUT, listings.next()).await {
-                Ok(Some((index, inventory))) => {
-                    unanswered.remove(&index);
-                    inventories.extend(inventory.map(|it| (&members[index], it)));
-                }
-                Err(_) if !is_enough(&inventories) => {}
-                Ok(None) | Err(_) => break,
-            }
-        }
-        for index in unanswered {
-            let location = members[index].describe_location();
-            self.record_skipped_file(name, &location, "it was not listed in time");
-        }
-        inventories.sort_by_key(|&(member, _)| &member.disk);
-        inventories
+        let listings = self.old_set.members.iter().map(|member| async move {
+            Some((member, self.read_file(member, "the directory", create_call).await?))
+        });
+        futures::future::join_all(listings).await.into_iter().flatten().collect()
     }
 }

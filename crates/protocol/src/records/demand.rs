@@ -114,3 +114,18 @@ pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payl
 fn count_tag_bytes(object: &ObjectInfo) -> usize {
     object.attributes.tags.iter().map(|(name, value)| name.len() + value.len()).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use barrow_types::ObjectKey;
+
+    use super::*;
+
+    #[test]
+    fn full_disk_creates_the_registers_of_revocations_and_time_but_none_of_a_key() {
+        let key_register = RegisterId::for_key(&ObjectKey::new("bucket", "key"));
+        let is_accepted = |id| is_needed_for_deletion(id, &Payload::default(), &Payload::default());
+        let results = [REVOCATIONS_REGISTER, CLOCK_REGISTER, key_register].map(is_accepted);
+        assert_eq!(results, [true, true, false]);
+    }
+}

@@ -59,3 +59,14 @@ async fn send_delayed_creation_beside_a_stopped_set() -> Result<u16> {
 async fn delayed_creation_revives_no_bucket_while_another_set_is_down() {
     assert_ne!(send_delayed_creation_beside_a_stopped_set().await.unwrap(), 200, "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: Some(507)")]
+async fn set_without_a_reserve_adds_a_delete_marker_above_a_small_object() {
+    let (cluster, client) = start_cluster().await.unwrap();
+    client.set_versioning(BUCKET, "Enabled").await.unwrap();
+    client.put_object(BUCKET, "object", "content").await.unwrap();
+    crate::full_disks::limit_capacity(&cluster, 12, KIB).await.unwrap();
+    let error = client.delete_object(BUCKET, "object").await.err();
+    assert!(error.is_none(), "known issue: {:?}", error.and_then(|it| it.get_status()));
+}

@@ -239,12 +239,17 @@ async fn complete_that_a_condition_has_refused_is_not_published_by_another_attem
     Ok(())
 }
 
-/// Sends `request`, closes its connection, and replaces `master`.
-async fn abandon_and_overwrite(cluster: &Cluster, request: &str) -> Result<()> {
+async fn abandon_request(cluster: &Cluster, request: &str) -> Result<()> {
     let connection = RawConnection::open(cluster, request).await?;
     // An earlier close cancels the request before it is detached.
     sleep(Duration::from_secs(1)).await;
     drop(connection);
+    Ok(())
+}
+
+/// Sends `request`, closes its connection, and replaces `master`.
+async fn abandon_and_overwrite(cluster: &Cluster, request: &str) -> Result<()> {
+    abandon_request(cluster, request).await?;
     Ok(cluster.create_node_client(0).put_object(BUCKET, "master", "later").await.map(drop)?)
 }
 
@@ -263,12 +268,30 @@ async fn abandoned_copy_undoes_no_later_write() -> Result<()> {
 #[tokio::test]
 async fn abandoned_complete_undoes_no_later_write() -> Result<()> {
     let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, 100 * KIB)).await?;
-    let (client, document) = (cluster.create_node_client(0), format_part_list(&parts[0].etag));
-    let line = format!("POST /masters/master?uploadId={}", upload.id);
-    let head = sign_head(&cluster, &line, &[("content-length", &document.len().to_string())])?;
-    abandon_and_overwrite(&cluster, &(head + &document)).await?;
+    let client = cluster.create_node_client(0);
+    abandon_and_overwrite(&cluster, &sign_complete(&cluster, &upload.id, &parts[0].etag)?).await?;
     cluster.start_nodes(7..9).await?;
     wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
     assert!(client.get_object(BUCKET, "master").await? == "later", "the upload is current");
     Ok(client.complete_upload(&upload, &parts).await.map(drop)?)
+}
+
+fn sign_complete(cluster: &Cluster, upload_id: &str, etag: &str) -> Result<String> {
+    let (line, document) =
+        (format!("POST /masters/master?uploadId={upload_id}"), format_part_list(etag));
+    Ok(sign_head(cluster, &line, &[("content-length", &document.len().to_string())])? + &document)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn abandoned_complete_replaces_an_earlier_write_whose_clock_was_ahead() {
+    let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, KIB)).await.unwrap();
+    let client = cluster.create_node_client(0);
+    let put = build_request(Method::PUT, "master").with_body("earlier");
+    client.send(&put.with_signing_time(SystemTime::now() + Duration::from_mins(10))).await.unwrap();
+    let request = sign_complete(&cluster, &upload.id, &parts[0].etag).unwrap();
+    abandon_request(&cluster, &request).await.unwrap();
+    cluster.start_nodes(7..9).await.unwrap();
+    wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await.unwrap();
+    assert!(client.get_object(BUCKET, "master").await.unwrap() != "earlier", "known issue");
 }
