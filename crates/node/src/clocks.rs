@@ -1,6 +1,5 @@
 //! The workers that watch the wall clocks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,20 +46,14 @@ pub(crate) async fn store_counted_times(node: Arc<Node>) {
     let worker = node.cluster.workers.register_worker("counted-time");
     let mut store_at =
         Instant::now() + node.cluster.environment.generate_jitter(CLOCK_STORE_INTERVAL);
-    let mut initialized_sets = BTreeSet::new();
     loop {
         let (is_due, retirements) = (Instant::now() >= store_at, node.cluster.get_retirements());
         let replicas = node.list_openings().filter(|replica| replica.is_serving());
         // A reset gives its successor the time of the surviving disks.
         let sets = replicas.map(|it| it.set.clone()).filter(|it| !retirements.is_pending(it.id));
-        let is_initialized =
-            |set: &SetClient| set.has_counted_time() && initialized_sets.contains(&set.id);
-        let sets = Vec::from_iter(sets.filter(|set| is_due || !is_initialized(set)));
-        let runs = sets.iter().map(|set| store_counted_time(&node, set, is_initialized(set)));
+        let sets = sets.filter(|set| is_due || !set.has_counted_time());
+        let runs = sets.map(|set| store_counted_time(&node, set));
         let results = worker.track_step(join_all(runs)).await;
-        for (set, _) in sets.iter().zip(&results).filter(|(_, result)| **result == Ok(true)) {
-            initialized_sets.insert(set.id);
-        }
         let lacks_source = results.contains(&Ok(false));
         if is_due {
             worker.record_run(results.into_iter().try_for_each(|result| result.map(drop)));
@@ -71,12 +64,11 @@ pub(crate) async fn store_counted_times(node: Arc<Node>) {
 }
 
 /// Returns false if `set` has no source for its first counted time.
-async fn store_counted_time(
-    node: &Node,
-    set: &SetClient,
-    is_initialized: bool,
-) -> Result<bool, StoreError> {
-    let has_time = is_initialized
-        || node.gateway.initialize_counted_time(set, &node.cluster.list_active_sets(), &[]).await?;
+async fn store_counted_time(node: &Node, set: SetClient) -> Result<bool, StoreError> {
+    let has_time = set.has_counted_time()
+        || node
+            .gateway
+            .initialize_counted_time(&set, &node.cluster.list_active_sets(), &[])
+            .await?;
     set.store_counted_time().await.map(|()| has_time)
 }

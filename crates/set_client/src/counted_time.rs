@@ -137,15 +137,6 @@ impl SetClient {
         self.change_counted_time(start).await.map(drop)
     }
 
-    /// Counts from `time`, unless the counted time is later.
-    pub async fn raise_counted_time(&self, time: Timestamp) -> Result<(), StoreError> {
-        let raise = |counted: ClockRecord, _| ClockRecord {
-            generation: counted.generation.max(1),
-            time: counted.time.max(time),
-        };
-        self.change_counted_time(raise).await.map(drop)
-    }
-
     /// Stores the counted time, unless there is none or another node has just done so.
     pub async fn store_counted_time(&self) -> Result<(), StoreError> {
         let stored: ClockRecord = self.read_register(CLOCK_REGISTER).await?;

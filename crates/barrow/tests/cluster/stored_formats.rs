@@ -5,7 +5,7 @@
 pub mod release;
 mod replaced_disk;
 mod state;
-mod upgrade;
+pub mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};

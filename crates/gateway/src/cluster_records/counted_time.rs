@@ -27,10 +27,6 @@ impl Gateway {
         live_sets: &[SetClient],
         survivors: &[&dyn RecordDisk],
     ) -> Result<bool, StoreError> {
-        // A stored time may be from an upgrade that was rolled back, and not have advanced since.
-        if self.is_served_by_release_without_counting(set).await {
-            return set.raise_counted_time(set.read_clock().await?).await.map(|()| true);
-        }
         if set.read_counted_time().await?.is_some() {
             return Ok(true);
         }
@@ -38,6 +34,8 @@ impl Gateway {
             time
         } else if let Some(time) = read_surviving_time(survivors).await? {
             time
+        } else if self.is_served_by_release_without_counting(set).await {
+            set.read_clock().await?
         } else if let Some(time) = self.find_latest_timed_bucket(set).await? {
             time
         } else if self.is_original_set(set) {
@@ -50,9 +48,6 @@ impl Gateway {
 
     /// Returns whether most members run release 0.2.0, which already deletes by their wall clocks.
     async fn is_served_by_release_without_counting(&self, set: &SetClient) -> bool {
-        if set.get_write_version() >= COUNTED_TIME_VERSION {
-            return false;
-        }
         let reports = join_all(set.disks.map(|disk| self.cluster.exchange_version(disk.node)));
         let reports = reports.await.into_iter().flatten();
         reports.filter(|report| report.newest < COUNTED_TIME_VERSION).count() > SET_SIZE / 2

@@ -11,11 +11,12 @@ use barrow_protocol::records::{
 use barrow_types::{NodeId, ObjectKey, RetentionMode, Timestamp};
 use tokio::time::sleep;
 
-use super::{DAY_MS, LIFECYCLE_DAY, run_test};
+use super::{DAY_MS, LIFECYCLE_DAY, ONE_SET, run_test, run_test_with_parameters};
 use crate::checks::expiry::create_rule;
 use crate::checks::lifetimes::check_retentions;
 use crate::client::{Payload, send_request_to};
 use crate::wait::wait_until;
+use crate::world::Parameters;
 
 #[test]
 fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()> {
@@ -128,6 +129,25 @@ fn slew_of_all_clocks_ends_no_period_early() -> Result<()> {
         let set = world.get_endpoint(world.nodes[0]).node.cluster.get_local_set();
         let error = set.read_time_bounds().await?.earliest.get_distance(expected);
         assert!(error < Duration::from_secs(5), "{error:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn upgrade_of_a_second_node_under_wrong_clocks_keeps_the_counted_time() -> Result<()> {
+    let use_old_programs = |it: &mut Parameters| (it.has_old_programs, it.old_version) = (true, 2);
+    run_test_with_parameters(1, ONE_SET, use_old_programs, async |workload| {
+        let world = workload.world;
+        for (node, offset_ms) in [(world.nodes[0], 0), (world.nodes[1], 3650 * DAY_MS)] {
+            world.nodes.iter().for_each(|&node| world.set_wrong_clock(node, offset_ms));
+            world.old_programs.borrow_mut().remove(&node);
+            world.restart_node(node);
+            sleep(Duration::from_secs(20)).await;
+            let set = world.get_endpoint(node).node.cluster.get_local_set();
+            let error = set.read_time_bounds().await?.earliest.get_distance(world.get_timestamp());
+            assert!(error < Duration::from_secs(5), "the earliest bound is off by {error:?}");
+        }
+        world.correct_clocks();
         Ok(())
     })
 }

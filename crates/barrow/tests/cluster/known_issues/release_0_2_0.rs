@@ -1,11 +1,14 @@
 //! Defects of release 0.2.0 that show during its upgrade. `BARROW_RELEASE_BINARY` must be that release.
 
 use anyhow::Result;
+use barrow_testkit::wait_until;
 
 use crate::BUCKET;
+use crate::clocks::{install_clock_files, put_locked_version, set_clock_offset};
 use crate::repair::wait_for_status;
 use crate::s3_api::part_attempts::commit_shards;
 use crate::stored_formats::release::start_release;
+use crate::stored_formats::upgrade::replace_program;
 
 /// Interrupts a part at 6 shards, upgrades every node but the first, and returns how many parts that lists.
 async fn count_parts_on_old_node() -> Result<usize> {
@@ -28,4 +31,31 @@ async fn count_parts_on_old_node() -> Result<usize> {
 #[should_panic(expected = "known issue")]
 async fn old_node_omits_an_unreadable_part() {
     assert_eq!(count_parts_on_old_node().await.unwrap(), 0, "known issue");
+}
+
+/// Returns whether a version that is locked for 240 s can be deleted after 600 s of release 0.2.0.
+async fn delete_version_after_rollback() -> Result<bool> {
+    let (mut cluster, _) = start_release(1).await?;
+    let client = cluster.create_node_client(0);
+    replace_program(&mut cluster, 0, env!("CARGO_BIN_EXE_barrow")).await?;
+    let version = put_locked_version(&client).await?;
+    cluster.kill_nodes(0..12).await?;
+    install_clock_files(&mut cluster)?;
+    // The offset stands for the time in which only the release runs.
+    (0..12).try_for_each(|index| set_clock_offset(&cluster, index, "+600"))?;
+    cluster.start_nodes(1..12).await?;
+    wait_until("the release accepts writes", || async {
+        Ok(cluster.create_node_client(1).put_object(BUCKET, "probe", "").await.is_ok())
+    })
+    .await?;
+    cluster.start_node(0).await?;
+    let delete = async || client.delete_version(BUCKET, "master", &version).await;
+    Ok(crate::wait_for_answer(delete).await?.is_ok())
+}
+
+#[tokio::test]
+#[ignore = "needs the executable of release 0.2.0"]
+#[should_panic(expected = "known issue")]
+async fn time_after_a_rollback_to_a_release_without_counting_is_counted() {
+    assert!(delete_version_after_rollback().await.unwrap(), "known issue");
 }

@@ -23,8 +23,7 @@ use super::release::{
 };
 use super::state::VisibleState;
 use crate::clocks::{
-    assert_locked, enable_default_retention, install_clock_files, put_locked_version,
-    set_clock_offset,
+    assert_locked, enable_default_retention, install_clock_files, set_clock_offset,
 };
 use crate::{BUCKET, KIB};
 
@@ -103,7 +102,7 @@ async fn wait_for_success(cluster: &Cluster, arguments: &[&str]) -> Result<()> {
 }
 
 /// Restarts a node as the runbook does.
-async fn replace_program(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
+pub async fn replace_program(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
     let name = cluster.nodes[index].name.clone();
     restart_with(cluster, index, binary).await?;
     let next = if index == 0 { "node1" } else { "node0" };
@@ -260,30 +259,4 @@ async fn restart_into_the_upgrade_with_wrong_clocks_ends_no_retention() -> Resul
     .await?;
     assert_locked(&client, &version).await;
     Ok(())
-}
-
-#[tokio::test]
-#[ignore = "needs the executable of a release"]
-async fn time_after_a_rollback_to_a_release_without_counting_is_counted() -> Result<()> {
-    if read_release_cluster_version()? >= 3 {
-        return Ok(());
-    }
-    let (mut cluster, _) = start_release(1).await?;
-    let client = cluster.create_node_client(0);
-    replace_program(&mut cluster, 0, NEW_BINARY).await?;
-    let version = put_locked_version(&client).await?;
-    cluster.kill_nodes(0..12).await?;
-    install_clock_files(&mut cluster)?;
-    // The offset stands for the time in which only the release runs.
-    (0..12).try_for_each(|index| set_clock_offset(&cluster, index, "+600"))?;
-    cluster.start_nodes(1..12).await?;
-    wait_until("the release accepts writes", || async {
-        Ok(cluster.create_node_client(1).put_object(BUCKET, "probe", "").await.is_ok())
-    })
-    .await?;
-    cluster.start_node(0).await?;
-    wait_until("the retention has ended", || async {
-        Ok(client.delete_version(BUCKET, "master", &version).await.is_ok())
-    })
-    .await
 }
