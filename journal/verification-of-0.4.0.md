@@ -30,9 +30,16 @@ once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still
 | 7ed1197 | An unfinished batch | 202231 | As 101349 |
 | 2ec5385 | 3,000 | 301288 | A gap began at an abandoned generation. Fixed in 83fd62f |
 | 5de8981 | 3,000 | 402143 | The check expected a cluster version from a blank disk |
-| 748627b | A batch from 500000 | 500581 | The reset [skipped its only survivor](bugs/reset_skips_survivor_with_io_error.md) after a transient I/O error. Fixed |
+| 748627b | 3,000 | 500581 | The reset [skipped its only survivor](bugs/reset_skips_survivor_with_io_error.md) after a transient I/O error. Fixed |
+| 748627b | 4,000 | 601821 | A reset [used one node's clock](bugs/reset_uses_one_clock.md). Fixed |
+| 4ec0ad1 | 3,000 | None | |
+| Uncommitted work on 477330d | 180 | 771059 | A gap began at an abandoned generation, and stayed open after the salvage. The cause is unknown |
+| a927972 | 3,000 | 620344, 621675 | An upgrade [raised the counted time](bugs/upgrade_under_wrong_clocks_raises_counted_time.md). Undone in 391c393 |
+| | | 620395 | A power failure [separates a survivor's database from its label](bugs/interrupted_retirement_hides_database.md). Open |
+| | | 620529, 621087, 621320, 621377 | A full set [refuses a rule's delete marker](bugs/delete_markers_block_all_deletions.md). Open |
+| | | 622092, 622094, 622327 | The same message as 620529; their logs were not read |
 
-## Checks that are too weak
+## Reviews of changed tests
 
-The [second review](testers/changed-tests-review-2.md) names three in the simulation that are not corrected: those for omitted keys, for
-ListParts beside bad sectors, and for durations. Nobody has reviewed the changes of tests after 5de8981.
+The [third review](testers/changed-tests-review-3.md) covers the changes up to bd0fb9e. One of its findings is open: in a run with an upgrade,
+the simulation permits dates that are 5 s ahead also after the upgrade. The cluster test of a [revocation on a full set](bugs/full_set_refuses_revocation.md) no longer fails without its fix.

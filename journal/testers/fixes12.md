@@ -31,3 +31,32 @@ The scripts are in scripts/fixes12/. Usage: `python3 SCRIPT BARROW [--control]`.
 - **b9f9a767:** none is stale, and 1 of 24 times out after 20 s. See "Runs".
 - **Cause:** `gateway/src/buckets/signing_order.rs:53` counts the gateway's own contention retries (`changes.rs`) as a stall.
 - **Script:** `concurrent_bucket_changes_get_503.py`
+
+## 4. Below 5/16 of the reserve, rules free no space in a versioned bucket of small objects (regression of 477330d9)
+
+- **Severity:** low to medium. The journal accepts the refusal of these markers. By docs/disk-format.md, "small" is below 1.2 GB on disks of 20 TB.
+- **Promise:** V6 ("On a full set, versions are still counted, repaired and expired"), V4, G4 (a full set still deletes).
+- **Trigger:** 20% of the reserve is free (`--capacity`). A versioned bucket has 60 objects of 200 kB, and a rule with `Expiration` and `NoncurrentVersionExpiration`.
+- **Expected:** they expire. **Got:** all 60 remain after 35 s with a sweep every 2 s, and DeleteObject gets 507.
+- **Cause:** `set_client/src/register/space.rs:63` refuses the rule's marker, so no version becomes noncurrent, although the rule would then free it.
+- **Script:** `full_set_never_expires_versions.py`
+
+## Runs
+
+| Find | Failures of 7ac89a2f | Control | b9f9a767 | 9a80edb |
+|---|---|---|---|---|
+| 1 | 2 of 2, with 3 salvages each | passes (no delay) | passes | passes |
+| 2 | 2 of 2, in all 3 cases | passes (no disconnect) | passes | passes |
+| 3 | 2 of 2, each 13 of 24 requests | passes (sequential) | no stale refusal | passes |
+| 4 | 2 of 2 | passes in 8 s (60% of the reserve) | passes in 4 s | passes in 4 s |
+
+## Passed
+
+- `check_unflushed_versions.py`, one run: with 60% of the reserve, 320 markers (301 on one key), the deletion of all 360 versions by id, and DeleteBucket.
+
+## Leads, by reading only
+
+- The first pass of a delayed DeleteObjects accepts an empty `Key`, so it can record refusals in the record that now orders the bucket's changes.
+- `remove_stale_files` stops at the first entry of `tmp/` that it cannot remove, and both callers discard the error.
+- A rule's markers above small objects may themselves take a set from 3/4 to 5/16 of its reserve, and so reach find 4.
+- **Not tested:** daa00a27 (clocks), b023245d (DeleteObjects), returns of emptied keys, unreadable directories, refused Completes, abandoned copies, delayed bucket changes, clusters of several sets or releases, and recorded histories under faults.
