@@ -6,19 +6,21 @@
 
 Three alternating runs of the [rig](../docs/performance/degraded-peak.md) on an idle machine with 32 cores. No master failed.
 
-| | 9a80edb | 748627b |
+| | 9a80edb | 254b8c9 |
 |---|---|---|
-| Goodput, MB/s | 376, 379, 376 | 380, 380, 376 |
-| Reads, MB/s | 463, 468, 467 | 465, 469, 470 |
-| Part p99, s | 23.5, 21.1, 20.6 | 22.5, 24.9, 26.0 |
-| Ingest, CPU s/GB | 10.9, 9.2, 9.3 | 11.1, 10.9, 11.1 |
+| Goodput, MB/s | 378, 376, 379 | 378, 378, 379 |
+| Reads, MB/s | 461, 455, 450 | 473, 466, 466 |
+| Part p99, s | 21.0, 20.2, 22.8 | 24.1, 24.1, 25.3 |
+| Complete p99, s | 1.3, 1.3, 1.2 | 1.3, 1.3, 1.0 |
+| Ingest, CPU s/GB | 11.1, 10.3, 9.5 | 12.0, 12.6, 11.2 |
 | fsyncs, thousands | 57 | 81 |
 
 Each part now has a marker. With modelled fsyncs of 30 ms on a busy machine, that cost 10 to 18% of ingest.
 
 ## Scripts of the earlier testers
 
-On 5de8981, 98 of 100 pass. One shows the defect of s5cmd. The other waits for cluster version 3 in its set-up, and passed
+On a927972, 97 of 100 pass. `queued_put_is_dated_after_file_change` ended with an error on a busy machine, for an unknown reason, and passed when repeated.
+One shows the defect of s5cmd. The third waits for cluster version 3 in its set-up, and passed
 once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still fail, and `repair_at_peak` needs 433 s instead of 120 s.
 
 ## Simulation
