@@ -38,7 +38,7 @@ once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still
 | Uncommitted work on 477330d | 180 | 771059 | A gap began at an abandoned generation, and stayed open after the salvage. The cause is unknown |
 | a927972 | 3,000 | 620344, 621675 | An upgrade [raised the counted time](bugs/upgrade_under_wrong_clocks_raises_counted_time.md). Undone in 391c393 |
 | | | 620395 | A power failure [separates a survivor's database from its label](bugs/interrupted_retirement_hides_database.md). Open |
-| | | 620529, 621087, 621320, 621377 | A full set [refuses a rule's delete marker](bugs/delete_markers_block_all_deletions.md). Open |
+| | | 620529, 621087, 621320, 621377 | A full set [refuses a rule's delete marker](bugs/full_set_never_expires_versions.md). Undone for rules |
 | | | 622092, 622094, 622327 | The same message as 620529; their logs were not read |
 
 ## Reviews of changed tests

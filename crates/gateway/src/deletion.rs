@@ -25,7 +25,8 @@ impl Gateway {
             attempt.apply_deletion(record, policy, view, None)
         };
         let result = if request.expected.is_some() {
-            self.change_version(key, request.version, ChangeKind::Expiry, delete).await?
+            let expiry = self.change_version(key, request.version, ChangeKind::Expiry, delete);
+            barrow_set_client::run_as_expiry(Box::pin(expiry)).await?
         } else if request.version.is_some() {
             self.change_version(key, request.version, ChangeKind::Deletion, delete).await?
         } else {

@@ -46,7 +46,7 @@ pub use peer_clocks::PeerClocks;
 pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use rebuild::salvage::{PartSalvage, RangeReader, ShardSource};
-pub use register::space::WriteKind;
+pub use register::space::{WriteKind, run_as_expiry};
 pub use resources::proposer_locks::run_as_deferrable;
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};

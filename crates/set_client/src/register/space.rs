@@ -28,6 +28,16 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest wait for members that are not known to have failed, once a quorum has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 
+tokio::task_local! {
+    static EXPIRY: ();
+}
+
+/// Runs a lifecycle rule's `change`. A full set accepts its delete marker, because no rule could
+/// otherwise free the object's space.
+pub async fn run_as_expiry<T>(change: impl Future<Output = T>) -> T {
+    EXPIRY.scope((), change).await
+}
+
 /// Decides how many disks must have room for a write.
 #[derive(Clone, Copy)]
 pub enum WriteKind {
@@ -52,6 +62,7 @@ impl SetClient {
         let record = if change(&mut changed).is_ok() { &changed } else { &previous };
         let demand = record.get_space_demand(&previous);
         let is_pending = self.resources.pending_sets.lock().contains(&self.id);
+        let is_expiry = EXPIRY.try_with(|()| ()).is_ok();
         let full_disks = scarce_disks.iter().filter(|(member, report)| match demand {
             SpaceDemand::Essential => false,
             SpaceDemand::Forward => report.is_reserve_critical(),
@@ -61,6 +72,7 @@ impl SetClient {
             // Before cluster version 3, nothing counts, repairs or expires an unflushed version.
             SpaceDemand::VersionRegister if is_pending || self.get_write_version() < 3 => false,
             SpaceDemand::VersionRegister => report.is_reserve_low(),
+            SpaceDemand::DeleteMarker { .. } if is_expiry => false,
             SpaceDemand::DeleteMarker { shard_size } => !report.has_room_for_marker(shard_size),
             SpaceDemand::NewData => report.is_full,
             SpaceDemand::Shards { size, holders } => {
