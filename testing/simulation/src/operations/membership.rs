@@ -142,6 +142,7 @@ pub fn check_membership(world: &World) -> Result<()> {
             node.0
         );
     }
+    world.observe_upgrade_end();
     let is_upgraded = world.old_programs.borrow().is_empty();
     let version = if is_upgraded { NEWEST_VERSION } else { world.parameters.old_version };
     check_write_versions(world, version)

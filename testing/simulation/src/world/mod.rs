@@ -56,6 +56,8 @@ pub struct World {
     pub start: Instant,
     /// The nodes that start with the previous cluster version as their newest.
     pub old_programs: RefCell<BTreeSet<NodeId>>,
+    /// See [`Self::observe_upgrade_end`].
+    upgrade_end: Cell<Option<Instant>>,
     /// Whether a fault, an upgrade or an expansion has ever begun.
     pub has_had_faults: Cell<bool>,
     /// Whether some clients stop waiting early, and some attempts arrive twice.
@@ -94,6 +96,7 @@ impl World {
             network,
             start: Instant::now(),
             old_programs: RefCell::new(old_programs.collect()),
+            upgrade_end: Cell::default(),
             has_had_faults: Cell::default(),
             has_unreliable_clients: Cell::default(),
             stall_rate: Cell::default(),
@@ -125,6 +128,17 @@ impl World {
     /// Returns what a correct clock shows.
     pub fn get_timestamp(&self) -> Timestamp {
         Timestamp(INITIAL_UNIX_TIME_MS + self.start.elapsed().as_millis() as u64)
+    }
+
+    /// Returns the time of the first call that has found every node at the newest write version.
+    pub fn observe_upgrade_end(&self) -> Option<Instant> {
+        let is_upgraded = |&node| {
+            self.get_endpoint(node).node.cluster.versions.get_write_version() == NEWEST_VERSION
+        };
+        if self.upgrade_end.get().is_none() && self.list_installed_nodes().iter().all(is_upgraded) {
+            self.upgrade_end.set(Some(Instant::now()));
+        }
+        self.upgrade_end.get()
     }
 
     pub fn choose_node(&self) -> NodeId {
