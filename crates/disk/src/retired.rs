@@ -2,6 +2,10 @@
 //!
 //! Each subdirectory of `retired/` has the layout of a disk. Only salvage reads it, and only
 //! [`DiskIo::erase_retired_directory`] changes it.
+//!
+//! A retirement moves several files, and an opening between two moves would replace the moved ones and
+//! discard the register log. The retirement therefore first creates a token, and a disk with that token
+//! is opened only after [`DiskIo::finish_retirement`].
 
 use std::io::{self, ErrorKind};
 
@@ -9,10 +13,11 @@ use barrow_buffer::ALIGNMENT;
 use barrow_types::{Incarnation, SetGeneration};
 
 use crate::disk::opening::{ORPHAN_SUFFIX, lock_volume, read_root_record};
-use crate::files::{create_if_missing, ignore_error, remove_if_present};
+use crate::files::{create_if_missing, create_name_file, ignore_error, remove_if_present};
 use crate::format::{
     ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
-    SCRUB_FILE, ShardFooter, TOKEN_PREFIX, UPLOADS_DIRECTORY, encode_sealed,
+    RETIREMENT_TOKEN_PREFIX, SCRUB_FILE, ShardFooter, TOKEN_PREFIX, UPLOADS_DIRECTORY,
+    encode_sealed,
 };
 use crate::{DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
 
@@ -25,8 +30,20 @@ impl DiskIo {
     pub async fn retire_contents(&self, label: Label) -> DiskResult<()> {
         self.run_job(IoClass::Metadata, move |file_system| {
             let _root_lock = lock_volume(file_system)?;
-            let has_label = read_root_record::<Label>(file_system, LABEL_FILE)?.is_some();
-            Ok(retire_contents(file_system, &label, has_label)?)
+            if find_unfinished_directory(file_system)?.is_none() {
+                begin_retirement(file_system, &label)?;
+            }
+            finish_retirement(file_system, label).map(drop)
+        })
+        .await
+    }
+
+    /// Finishes an interrupted [`Self::retire_contents`] of a closed disk, and returns whether there was
+    /// one. If the disk has no intact label, `label` supplies the fields that the token lacks.
+    pub async fn finish_retirement(&self, label: Label) -> DiskResult<bool> {
+        self.run_job(IoClass::Metadata, move |file_system| {
+            let _root_lock = lock_volume(file_system)?;
+            finish_retirement(file_system, label)
         })
         .await
     }
@@ -116,8 +133,32 @@ fn find_footer(file_system: &dyn FileSystem, prefix: &str) -> Option<ShardFooter
     })
 }
 
-fn retire_contents(file_system: &dyn FileSystem, label: &Label, has_label: bool) -> io::Result<()> {
+fn has_intact_label(file_system: &dyn FileSystem, path: &str) -> DiskResult<bool> {
+    Ok(read_root_record::<Label>(file_system, path)?.is_some())
+}
+
+/// Returns the entries of the root that a retirement moves, except the label.
+fn list_data_names(file_system: &dyn FileSystem) -> io::Result<Vec<String>> {
     let mut names = list_names(file_system, "")?;
+    names.retain(|name| name.starts_with(DATABASE_PATH) || name == UPLOADS_DIRECTORY);
+    Ok(names)
+}
+
+fn format_retirement_token(directory: &str) -> String {
+    format!("{RETIREMENT_TOKEN_PREFIX}{}", &directory[RETIRED_DIRECTORY.len() + 1..])
+}
+
+/// Returns the target directory that the retirement token names.
+fn find_unfinished_directory(file_system: &dyn FileSystem) -> io::Result<Option<String>> {
+    let names = list_names(file_system, "")?;
+    let name = names.iter().find_map(|name| name.strip_prefix(RETIREMENT_TOKEN_PREFIX));
+    Ok(name.map(|name| format!("{RETIRED_DIRECTORY}/{name}")))
+}
+
+/// Creates the target directory and the retirement token, unless the disk has nothing to retire.
+fn begin_retirement(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
+    let has_label = has_intact_label(file_system, LABEL_FILE)?;
+    let names = list_names(file_system, "")?;
     // Without its token, a job of the closed opening writes no further record.
     let tokens = names.iter().map(String::as_str).filter(|name| name.starts_with(TOKEN_PREFIX));
     for name in tokens.chain([ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, SCRUB_FILE]) {
@@ -130,24 +171,56 @@ fn retire_contents(file_system: &dyn FileSystem, label: &Label, has_label: bool)
     {
         return Ok(());
     }
-    names.retain(|name| name.starts_with(DATABASE_PATH) || name == UPLOADS_DIRECTORY);
-    let directory = create_target_directory(file_system, label, &names)?;
-    for name in names {
-        file_system.rename_file(&name, &format!("{directory}/{name}"))?;
+    let directory = create_target_directory(file_system, label, &list_data_names(file_system)?)?;
+    Ok(create_name_file(file_system, &format_retirement_token(&directory))?)
+}
+
+/// Returns false if the disk has no retirement token.
+fn finish_retirement(file_system: &dyn FileSystem, label: Label) -> DiskResult<bool> {
+    let Some(directory) = find_unfinished_directory(file_system)? else { return Ok(false) };
+    let Some((generation, incarnation)) = parse_retired_directory(&directory) else {
+        return Ok(false);
+    };
+    let label = &Label { generation, incarnation, ..label };
+    // This also makes the token durable before any move.
+    create_retired_directory(file_system, &directory)?;
+    let moved_names = list_names(file_system, &directory)?;
+    let (duplicates, names): (Vec<_>, Vec<_>) =
+        list_data_names(file_system)?.into_iter().partition(|name| moved_names.contains(name));
+    move_entries(file_system, &names, &directory)?;
+    // A power failure can leave an entry in both directories of its rename.
+    if !duplicates.is_empty() {
+        let other_directory = create_target_directory(file_system, label, &duplicates)?;
+        move_entries(file_system, &duplicates, &other_directory)?;
     }
-    // The disk stays refused for as long as it has its label.
-    let sync_directories =
-        || [&directory, ""].iter().try_for_each(|it| file_system.sync_directory(it));
-    sync_directories()?;
+    // An earlier release refuses the disk only for as long as it has its label.
     let label_path = format!("{directory}/{LABEL_FILE}");
-    if has_label {
+    if has_intact_label(file_system, LABEL_FILE)? {
         file_system.rename_file(LABEL_FILE, &label_path)?;
-    } else {
-        let file = file_system.open_file(&label_path, OpenMode::Create)?;
+    } else if !has_intact_label(file_system, &label_path)? {
+        let temporary_path = format!("{label_path}.new");
+        let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
         file.write_all_at(&encode_sealed(label), 0)?;
         file.sync_data()?;
+        file_system.rename_file(&temporary_path, &label_path)?;
     }
-    sync_directories()
+    sync_with_root(file_system, &directory)?;
+    file_system.remove_file(&format_retirement_token(&directory))?;
+    file_system.sync_directory("")?;
+    Ok(true)
+}
+
+/// Durably moves the entries `names` of the root to `directory`.
+fn move_entries(file_system: &dyn FileSystem, names: &[String], directory: &str) -> io::Result<()> {
+    for name in names {
+        file_system.rename_file(name, &format!("{directory}/{name}"))?;
+    }
+    sync_with_root(file_system, directory)
+}
+
+fn sync_with_root(file_system: &dyn FileSystem, directory: &str) -> io::Result<()> {
+    file_system.sync_directory(directory)?;
+    file_system.sync_directory("")
 }
 
 /// Returns the fields of the label that a path of [`DiskIo::list_retired_directories`] repeats.
@@ -170,9 +243,11 @@ fn create_target_directory(
     while list_names(file_system, &directory)?.iter().any(is_conflict) {
         directory.push('+');
     }
+    create_retired_directory(file_system, &directory).map(|()| directory)
+}
+
+fn create_retired_directory(file_system: &dyn FileSystem, directory: &str) -> io::Result<()> {
     create_if_missing(file_system, RETIRED_DIRECTORY)?;
-    create_if_missing(file_system, &directory)?;
-    file_system.sync_directory(RETIRED_DIRECTORY)?;
-    file_system.sync_directory("")?;
-    Ok(directory)
+    create_if_missing(file_system, directory)?;
+    sync_with_root(file_system, RETIRED_DIRECTORY)
 }

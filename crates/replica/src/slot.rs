@@ -247,9 +247,14 @@ impl<O: Opening> DiskSlot<O> {
     /// The caller must hold `transition`.
     async fn open_disk(&self) -> Result<(Disk, SetClient), ClosedDisk> {
         let Cluster { environment, versions, .. } = &*self.cluster;
-        let contents = self.get_io().inspect_volume().await?;
-        let label = self.choose_label(contents.clone())?;
-        self.detect_retired_data().await?;
+        let (contents, label) = loop {
+            let contents = self.get_io().inspect_volume().await?;
+            let label = self.choose_label(contents.clone())?;
+            self.detect_retired_data().await?;
+            if !self.has_retired_data() || !self.get_io().finish_retirement(label.clone()).await? {
+                break (contents, label);
+            }
+        };
         let set = self.get_set();
         if label.generation != set.generation {
             let reason = format!(

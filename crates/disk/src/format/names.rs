@@ -14,6 +14,9 @@ pub const LABEL_FILE: &str = "label";
 pub const DATABASE_PATH: &str = "registers.redb";
 /// Starts the name of an empty file that identifies the current opening of the disk.
 pub const TOKEN_PREFIX: &str = "opened-";
+/// Starts the name of the token of an unfinished retirement, which ends with the name of its target
+/// directory. It extends [`TOKEN_PREFIX`], so an earlier release removes it before it creates files.
+pub const RETIREMENT_TOKEN_PREFIX: &str = "opened-to-retire-";
 pub const ACTIVITY_FILE: &str = "activity";
 /// An empty file. It exists while [`DAMAGE_FILE`] covers every state loss before the last start.
 pub const CHECKED_FILE: &str = "checked";

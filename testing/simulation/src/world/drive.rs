@@ -34,6 +34,8 @@ pub struct DriveFaults {
     pub drops_cache: bool,
     /// Probability that the process dies at an operation, in the middle of its job.
     pub crash_rate: f64,
+    /// The process dies after this many further write accesses to directories. A rename makes two.
+    pub crash_countdown: Option<usize>,
     /// Probability that an operation blocks its job until the time, while other jobs continue.
     pub hang: Option<(f64, Instant)>,
     /// What another program has taken of the capacity.

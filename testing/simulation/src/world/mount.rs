@@ -64,6 +64,14 @@ impl Mount {
         Ok(())
     }
 
+    fn advance_crash_countdown(&self) {
+        let countdown = &mut self.drive.state.lock().faults.crash_countdown;
+        if *countdown == Some(0) {
+            self.process.kill();
+        }
+        *countdown = countdown.and_then(|count| count.checked_sub(1));
+    }
+
     fn is_mounted(&self) -> bool {
         self.drive.state.lock().other_root.is_none()
     }
@@ -79,6 +87,7 @@ impl Mount {
 
     /// Returns a directory that the caller is about to change.
     fn resolve_for_writing(&self, path: &str) -> io::Result<DirectoryInode> {
+        self.advance_crash_countdown();
         let directory = self.resolve_path(path);
         if self.root_lock.lock().upgrade().is_some_and(|it| it.is_own_drive != self.is_mounted()) {
             return Err(io::Error::other("the disk was unmounted or replaced"));
