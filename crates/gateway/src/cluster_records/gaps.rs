@@ -6,7 +6,7 @@
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, RecordGap};
 use barrow_set_client::SetClient;
-use barrow_types::{SetGeneration, mark_rare_branch};
+use barrow_types::{SetGeneration, SetId, mark_rare_branch};
 
 use super::disks::{RecordDisk, read_old_records};
 use crate::state::Gateway;
@@ -14,10 +14,13 @@ use crate::state::Gateway;
 impl Gateway {
     /// Opens a gap on the pending `successors`, which are all sets. `predecessors` has the latest
     /// known active generation of each. It only merges records, so a delayed call is harmless.
+    ///
+    /// `abandoned` has the generations that were never active, and whose records `survivors` all have.
     pub async fn open_record_gap(
         &self,
         successors: &[SetClient],
         predecessors: &[SetGeneration],
+        abandoned: &[(SetId, SetGeneration)],
         survivors: &[&dyn RecordDisk],
         signer_id: &str,
     ) -> Result<(), StoreError> {
@@ -25,9 +28,13 @@ impl Gateway {
         let (mut revocations, id) = (self.get_known_revocations(), successors[0].generation);
         let mut gap = RecordGap::default();
         for (set, &predecessor) in successors.iter().zip(predecessors) {
-            let earlier =
-                revocations.gaps.range(..id).filter_map(|(_, it)| it.generations.get(&set.id));
-            let start = earlier.map(|range| range.end).fold(predecessor, Ord::max);
+            let find_lower_bound = |(_, earlier): (_, &RecordGap)| {
+                let range = earlier.generations.get(&set.id)?;
+                let is_abandoned = !earlier.is_closed && abandoned.contains(&(set.id, range.end));
+                Some(if is_abandoned { range.start } else { range.end })
+            };
+            let bounds = revocations.gaps.range(..id).filter_map(find_lower_bound);
+            let start = bounds.fold(predecessor, Ord::max);
             gap.generations.insert(set.id, start..set.generation);
         }
         gap.trusted_key_ids.insert(signer_id.to_owned());

@@ -29,7 +29,7 @@ impl Administration {
         if self.cluster.versions.get_write_version() < RECORD_GAP_VERSION {
             return Ok(());
         }
-        let mut generations = Vec::new();
+        let (mut generations, mut abandoned) = (Vec::new(), Vec::new());
         for predecessor in predecessors {
             // Any later generation is that of an unfinished reset.
             let mut members = predecessor.list_generations().pop().unwrap_or_default();
@@ -40,9 +40,19 @@ impl Administration {
                 return Ok(());
             }
             generations.push(members.first().map_or(SetGeneration::FIRST, |it| it.disk.generation));
+            for members in predecessor.list_generations() {
+                // Fewer members may have missed the activation, and the changes after it.
+                if read_successor(members).await?.is_some_and(|it| !it.is_active)
+                    && count_readable_members(members) >= MIN_DATABASE_COUNT
+                {
+                    abandoned.push((members[0].disk.set, members[0].disk.generation));
+                }
+            }
         }
         let survivors: Vec<_> = predecessors.iter().flat_map(OldSet::list_record_disks).collect();
-        self.gateway.open_record_gap(successors, &generations, &survivors, signer_id).await
+        self.gateway
+            .open_record_gap(successors, &generations, &abandoned, &survivors, signer_id)
+            .await
     }
 }
 

@@ -1,18 +1,24 @@
 //! Resets of a cluster with few or no surviving drives.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use barrow_consensus::Request;
 use barrow_maintenance::ResetReport;
 use barrow_protocol::envelope::{DiskCall, NodeCall};
 use barrow_protocol::messages::{ExchangeRetirements, FindOldDisks, Propose, RetireDisk};
-use barrow_protocol::records::ExpansionRecord;
+use barrow_protocol::records::{
+    BucketRecord, ExpansionRecord, REVOCATIONS_REGISTER, VersioningStatus,
+};
 use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, SetId};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::{DAY_MS, ONE_SET, drop_calls, run_test};
 use crate::lost_sets::operator::{mount_drives, salvage_drives};
 use crate::operations::membership::expand_cluster;
+use crate::operations::upload::upload_master;
 use crate::workload::Workload;
 use crate::world::{Disruption, Disruptions, Drive, Snapshot, World};
 
@@ -87,13 +93,53 @@ fn salvage_closes_the_gap_after_an_interrupted_reset() -> Result<()> {
         let old_drives = copy_first_drives(world).await;
         interrupt_reset(world, 2).await?;
         check_reset_opens_gap(world, NodeId(0)).await?;
-        salvage_drives(world, &old_drives).await?;
-        let gateway = world.get_endpoint(NodeId(0)).node.gateway.clone();
-        gateway.refresh_revocations(None).await?;
-        let revocations = gateway.get_known_revocations();
-        ensure!(!revocations.has_open_gap(), "a gap is open after the salvage: {revocations:?}");
-        Ok(())
+        check_salvage_closes_gaps(world, &old_drives, 1).await
     })
+}
+
+#[test]
+fn salvage_closes_the_gaps_after_the_loss_of_a_pending_successor() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        let old_drives = copy_first_drives(world).await;
+        replace_first_set(world).await;
+        let interruption = CancellationToken::new();
+        let proposal = interruption.clone();
+        drop_calls(world, move |_, call| {
+            if call.method == Propose::METHOD
+                && let Ok(Propose { id, request: Request::Accept(accept), .. }) =
+                    call.decode_message()
+                && id == REVOCATIONS_REGISTER
+                && !accept.value.payload.body.is_empty()
+            {
+                proposal.cancel();
+            }
+            false
+        });
+        interruption.run_until_cancelled(reset_first_set(world, NodeId(0))).await;
+        sleep(SETTLING_TIME).await;
+        replace_first_drives(world, READ_QUORUM).await;
+        check_reset_opens_gap(world, NodeId(0)).await?;
+        check_salvage_closes_gaps(world, &old_drives, 2).await
+    })
+}
+
+async fn check_salvage_closes_gaps(
+    world: &World,
+    old_drives: &[(NodeId, Drive)],
+    gap_count: usize,
+) -> Result<()> {
+    salvage_drives(world, old_drives).await?;
+    let gateway = world.get_endpoint(NodeId(0)).node.gateway.clone();
+    gateway.refresh_revocations(None).await?;
+    let revocations = gateway.get_known_revocations();
+    ensure!(revocations.gaps.len() == gap_count, "expected {gap_count} gaps: {revocations:?}");
+    ensure!(!revocations.has_open_gap(), "a gap is open after the salvage: {revocations:?}");
+    let set = world.get_endpoint(NodeId(0)).node.cluster.get_set(SetId(0));
+    let bucket: BucketRecord = gateway.read_record(&set, &"masters".to_owned()).await?;
+    let status = bucket.get_final_settings().context("the bucket is absent")?.versioning.status;
+    ensure!(status != VersioningStatus::Enabled, "the bucket has versioning after the salvage");
+    Ok(())
 }
 
 #[test]
@@ -167,6 +213,85 @@ async fn check_reset_restores_key(workload: &Workload<'_>) -> Result<()> {
     let (_, record) = gateway.locate_key(&workload.keys[0].name).await?;
     ensure!(record.has_versions(), "the key is absent after the reset");
     Ok(())
+}
+
+/// Returns what a power failure leaves of `drive` on a file system whose renames lose no file.
+fn take_crash_snapshot(drive: &Drive, survival_probability: f64) -> Snapshot {
+    let list_names = |snapshot: &Snapshot| -> BTreeSet<String> {
+        snapshot.list_files().keys().filter_map(|it| Some(it.rsplit('/').next()?.into())).collect()
+    };
+    let required = &list_names(&drive.view_files()) & &list_names(&drive.take_snapshot(0.0));
+    let mut snapshots = std::iter::repeat_with(|| drive.take_snapshot(survival_probability));
+    snapshots.find(|it| list_names(it).is_superset(&required)).expect("snapshots is infinite")
+}
+
+/// Cuts the power of all nodes at each step in which a reset retires its only survivor.
+/// No other disk learns of that reset.
+async fn check_power_failures(workload: &Workload<'_>, has_label: bool) -> Result<()> {
+    let (world, member) = (workload.world, SET_SIZE - 1);
+    let (survivor, disk) = (&world.sets[0].drives[member], world.sets[0].disks[member]);
+    ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload has failed");
+    sleep(SETTLING_TIME).await;
+    if !has_label {
+        survivor.remove_path("label");
+    }
+    let original = survivor.copy_files();
+    for step in 0.. {
+        for survival_probability in [0.0, 0.5, 1.0] {
+            survivor.lose_state(original.clone());
+            replace_first_drives(world, member).await;
+            let mut paths = Vec::from_iter(survivor.list_files().into_keys());
+            paths.retain(|path| path.starts_with("registers") || path.ends_with(".shard"));
+            let delivery = CancellationToken::new();
+            let (drive, interruption) = (survivor.clone(), delivery.clone());
+            drop_calls(world, move |_, call| {
+                let is_retirement = call.method == RetireDisk::METHOD;
+                let is_delivered = is_retirement
+                    && call.decode_message().is_ok_and(|it: RetireDisk| it.disk == disk);
+                if is_delivered {
+                    drive.change_faults(|faults| faults.crash_countdown = Some(step));
+                    delivery.cancel();
+                }
+                is_retirement && !is_delivered
+            });
+            interruption.run_until_cancelled(reset_first_set(world, NodeId(0))).await;
+            sleep(Duration::from_secs(1)).await;
+            world.network.rules.clear_rules();
+            ensure!(!world.is_alive(disk.node), "the node has not crashed at step={step}");
+            let is_label_moved = survivor
+                .list_files()
+                .keys()
+                .any(|it| it.starts_with("retired/") && it.ends_with("/label"));
+            // The blank disk's opening has begun.
+            if is_label_moved && survivor.has_file("uploads") {
+                return Ok(());
+            }
+            survivor.restore_snapshot(take_crash_snapshot(survivor, survival_probability));
+            replace_first_drives(world, member).await;
+
+            let case = format!("step={step}, survival_probability={survival_probability}");
+            check_reset_restores_key(workload).await.context(case.clone())?;
+            let files = survivor.list_files();
+            let mut directories = files.keys().filter_map(|path| path.strip_suffix("/label"));
+            ensure!(
+                directories
+                    .any(|it| paths.iter().all(|path| files.contains_key(&format!("{it}/{path}")))),
+                "{case}: no labelled directory has all retired files: {:?}",
+                files.keys()
+            );
+        }
+    }
+    unreachable!("the range of steps is infinite")
+}
+
+#[test]
+fn power_failure_during_a_retirement_hides_no_file() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| check_power_failures(workload, true).await)
+}
+
+#[test]
+fn power_failure_during_a_retirement_hides_no_file_of_an_unlabelled_disk() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| check_power_failures(workload, false).await)
 }
 
 #[test]
