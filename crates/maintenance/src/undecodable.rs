@@ -3,9 +3,11 @@
 //! A part leaves the list once it is garbage, or once it decodes, as after the return of a disk. A
 //! recheck tells all members its result, so a replaced disk learns of the part too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_disk::IoClass;
 use barrow_protocol::records::FileRetention;
 use barrow_types::{ManifestHash, MemberSet, PartInfo, UploadRef};
 use tokio::time::{Instant, sleep};
@@ -28,13 +30,7 @@ impl MaintainedReplica {
             failed = self.set.get_health().failed;
             let started_at = Instant::now();
             for (upload, parts) in self.disk.list_undecodable_parts() {
-                for part in parts {
-                    if self.is_part_garbage(upload, &part).await {
-                        self.disk.set_part_undecodable(upload, part, false);
-                    } else if self.set.recheck_undecodable_part(upload, &part).await != Ok(false) {
-                        break;
-                    }
-                }
+                self.recheck_parts(upload, parts).await;
             }
             worker.track_run(self.disk.store_undecodable_parts()).await;
             pause = match self.disk.list_undecodable_parts().is_empty() {
@@ -56,12 +52,25 @@ impl MaintainedReplica {
         }
     }
 
-    /// Returns false if the set cannot tell.
-    async fn is_part_garbage(&self, upload: UploadRef, part: &PartInfo) -> bool {
-        match self.set.read_retention(upload).await {
-            Ok(FileRetention::Nothing) => true,
-            Ok(FileRetention::Manifest(hash)) => self.is_part_omitted(upload, hash, part).await,
-            Ok(FileRetention::All) | Err(_) => false,
+    async fn recheck_parts(&self, upload: UploadRef, parts: BTreeSet<PartInfo>) {
+        for part in parts {
+            let retention = self.set.read_retention(upload).await;
+            let is_garbage = match retention {
+                Ok(FileRetention::Nothing) => true,
+                Ok(FileRetention::Manifest(hash)) => {
+                    self.is_part_omitted(upload, hash, &part).await
+                }
+                Ok(FileRetention::All) | Err(_) => false,
+            };
+            if is_garbage {
+                self.disk.set_part_undecodable(upload, part, false);
+                continue;
+            }
+            let result = self.set.recheck_undecodable_part(upload, &part, IoClass::Scrub).await;
+            // One part suffices to report an object, but an open upload may have replaced `part`.
+            if result != Ok(None) && !matches!(retention, Ok(FileRetention::All)) {
+                break;
+            }
         }
     }
 

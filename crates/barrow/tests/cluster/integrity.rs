@@ -1,7 +1,7 @@
 //! Bits that flip between nodes, and shards that match their block checksums but not their part.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, Content, Method, Request};
@@ -32,6 +32,14 @@ struct Fixture {
 fn find_shard_file(disk: &Disk) -> Option<PathBuf> {
     let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
     paths.find(|path| path.extension().is_some_and(|extension| extension == "shard"))
+}
+
+/// Changes the block of a shard file at `offset`, and keeps its checksum valid.
+pub fn falsify_file(path: &Path, offset: usize) -> Result<()> {
+    let mut bytes = fs::read(path)?;
+    let block = &mut bytes[offset..];
+    block.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    overwrite_file(path, &bytes)
 }
 
 impl Fixture {
@@ -76,11 +84,7 @@ impl Fixture {
     }
 
     fn falsify_bytes(&self, shard_index: usize, offset: usize) -> Result<()> {
-        let path = &self.shards[shard_index].0;
-        let mut bytes = fs::read(path)?;
-        let block = &mut bytes[offset..];
-        block.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
-        overwrite_file(path, &bytes)
+        falsify_file(&self.shards[shard_index].0, offset)
     }
 
     fn overwrite_shards(&self, content: Content, cluster_version: u16) -> Result<()> {
@@ -284,6 +288,38 @@ pub async fn read_range_beside_unreadable_stripe() -> Result<bool> {
     }
 }
 
+/// No reader can tell these files from those of [`read_range_beside_unreadable_stripe`].
+#[tokio::test]
+async fn three_wrong_shards_that_agree_with_seven_old_ones_are_not_served() -> Result<()> {
+    let fixture = Fixture::with_size(MIB).await?;
+    let client = fixture.leave_ten_old_shards().await?;
+    let mut wrong_body = fixture.content.to_bytes().to_vec();
+    wrong_body[STRIPE_SIZE] ^= 1;
+    let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&fixture.shards[0].1)?;
+    let identity = PartIdentity::new(upload.id, part.number, part.version);
+    let mut encoder = PartEncoder::new(identity).with_cluster_version(2);
+    encoder.push_chunk(wrong_body.into());
+    let segments = encoder.finish();
+    let nodes = [0, 8, 9].map(|index| fixture.find_node(index));
+    fixture.cluster.kill_nodes(nodes).await?;
+    for index in [0, 8, 9] {
+        let mut blocks = segments[index].concat();
+        // The first block fails its checksum.
+        blocks[0] ^= 1;
+        overwrite_file(&fixture.shards[index].0, &blocks)?;
+    }
+    fixture.cluster.start_nodes(nodes).await?;
+    let start = STRIPE_SIZE as u64;
+    wait_until("a GET has checked the whole part", || async {
+        let result = client.verify_range(BUCKET, KEY, fixture.content, start..start + 100).await;
+        let error = result.unwrap_err();
+        assert!(error.is_retryable(), "{error}");
+        let metrics = fixture.cluster.get_metrics().await?;
+        Ok(metrics.sum_values("barrow_read_whole_part_checks_total") > 0.0)
+    })
+    .await
+}
+
 #[tokio::test]
 async fn shard_whose_read_fails_with_an_io_error_is_rebuilt() -> Result<()> {
     let fixture = Fixture::new().await?;
@@ -348,6 +384,7 @@ async fn status_reports_a_part_that_cannot_be_decoded() -> Result<()> {
             && cluster.get_status().await?["health"] == "at_risk")
     };
     wait_until("the part is reported", is_reported).await?;
+    ensure!(cluster.get_holders(BUCKET, KEY).await?.is_empty(), "inspect counts holders");
     cluster.kill_nodes(0..12).await?;
     cluster.start_nodes(0..12).await?;
     wait_until("all disks serve", || async {

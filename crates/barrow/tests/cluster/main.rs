@@ -45,6 +45,7 @@ mod status;
 mod stop_check;
 mod stored_formats;
 mod stragglers;
+mod undecodable_parts;
 mod usage;
 mod versions;
 

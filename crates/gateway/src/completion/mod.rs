@@ -11,11 +11,11 @@ pub(crate) mod holders;
 use std::sync::Arc;
 
 use barrow_consensus::StartVector;
-use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
     Upload, Version,
 };
+use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Retry, WriteKind, inherit_deadline, run_as_deferrable};
 use barrow_types::{Manifest, ObjectData};
 
@@ -206,6 +206,9 @@ impl Completion {
             let parts: Vec<_> = selected.iter().map(|part| part.info.clone()).collect();
             let summary =
                 request.summarize_object(settings, &parts, gateway.environment.get_timestamp())?;
+            if let Some(&number) = key.set.find_undecodable_parts(upload, &parts).await?.first() {
+                return Err(StoreError::InvalidPart { number, defect: PartDefect::Lost });
+            }
             let manifest = Manifest { key: request.key.clone(), upload_id: upload.id, parts };
             let respondents = resolved.respondents.get_members();
             if let Some(permit) =

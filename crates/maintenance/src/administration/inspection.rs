@@ -41,7 +41,13 @@ impl Administration {
                 let members = exclude_outdated_disks(set).await;
                 members.iter().filter(|&it| !matches!(copies[it], Ok(false))).collect()
             }
-            ObjectData::Sharded { holders, .. } => exclude_replaced_disks(set, holders).await,
+            ObjectData::Sharded { holders, manifest, .. } => {
+                let upload = key.get_upload_ref(object.upload_id);
+                match has_undecodable_part(set, upload, *manifest).await? {
+                    true => MemberSet::EMPTY,
+                    false => exclude_replaced_disks(set, holders).await,
+                }
+            }
         };
         Ok(Inspection {
             size: object.size,
@@ -60,7 +66,11 @@ impl Administration {
         key.read_record().await?.find_upload(id).ok_or(StoreError::NoSuchUpload)?;
         let upload = key.get_upload_ref(id);
         let set = &key.set;
-        let parts = set.resolve_parts(upload).await?.parts;
+        let mut parts = set.resolve_parts(upload).await?.parts;
+        let undecodable = set.read_undecodable_parts(upload).await?;
+        for part in parts.values_mut().filter(|part| undecodable.contains(&part.info)) {
+            part.holders = MemberSet::EMPTY;
+        }
         let holders = parts.values().fold(MemberSet::ALL, |common, part| common & part.holders);
         let inspections = parts.values().map(|part| PartInspection {
             number: part.info.number,
@@ -249,6 +259,16 @@ async fn verify_disk(
     let error = verified.await.err();
     let path = set.get_member_directory(member).map(str::to_owned);
     DiskVerification { id: set.get_member_name(member).to_owned(), path, damaged_parts, error }
+}
+
+async fn has_undecodable_part(
+    set: &SetClient,
+    upload: UploadRef,
+    hash: ManifestHash,
+) -> Result<bool, StoreError> {
+    let recorded = set.read_undecodable_parts(upload).await?;
+    Ok(!recorded.is_empty()
+        && set.load_manifest(upload, hash).await?.parts.iter().any(|it| recorded.contains(it)))
 }
 
 /// Returns the recorded holders, except those that answer with another incarnation.

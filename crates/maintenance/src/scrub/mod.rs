@@ -4,6 +4,7 @@
 //! restarts more often than a pass takes is still covered.
 
 mod comparison;
+mod open_uploads;
 mod pace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -210,6 +211,7 @@ impl Scrub {
             }
         }
         let mut shards = BTreeMap::new();
+        let open_parts = self.replica.select_parts_to_decode(upload).await;
         for part in inventory.committed {
             let started_at = Instant::now();
             let check = self.replica.scrub_shard(upload, &part, IoClass::Scrub);
@@ -220,8 +222,11 @@ impl Scrub {
             };
             let length = PartLayout::new(part.size).get_shard_length();
             match result {
-                Ok(fingerprint) => shards.extend(fingerprint.map(|it| (part, it))),
+                Ok(fingerprint) => shards.extend(fingerprint.map(|it| (part.clone(), it))),
                 Err(error) => self.skip_file(upload, error).await?,
+            }
+            if open_parts.contains(&part) && !self.replica.decode_open_part(upload, &part).await {
+                self.pass.has_skipped_files = true;
             }
             self.worker.record_success();
             scrubber.status.lock().verified_bytes += length;

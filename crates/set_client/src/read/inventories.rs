@@ -46,7 +46,7 @@ impl SetClient {
     }
 }
 
-fn may_serve_only_reads(error: &CallError) -> bool {
+pub(crate) fn may_serve_only_reads(error: &CallError) -> bool {
     match error {
         CallError::Rejected(Rejection::DiskUnavailable)
         | CallError::Disk(DiskError::NotServing(_)) => true,

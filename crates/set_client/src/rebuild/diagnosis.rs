@@ -42,6 +42,13 @@ struct Comparison {
     incomplete: MemberSet,
 }
 
+/// No pass has given the part's MD5.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct DecodingFailure {
+    /// The members that did not return every block in every pass.
+    pub unread: MemberSet,
+}
+
 impl SetClient {
     /// Checks all shards of `part` against its MD5. Returns the members whose shards are wrong,
     /// or `None` if no shards give that MD5. Those members discard and repair their shards, unless
@@ -52,7 +59,7 @@ impl SetClient {
         part: &PartInfo,
         class: IoClass,
     ) -> Result<Option<MemberSet>, StoreError> {
-        let Some(comparison) = self.find_matching_pass(upload, part, class).await? else {
+        let Ok(comparison) = self.find_matching_pass(upload, part, class).await? else {
             self.report_undecodable_part(upload, part).await;
             return Ok(None);
         };
@@ -67,19 +74,20 @@ impl SetClient {
     }
 
     /// Like [`Self::discard_wrong_shards`], for a `part` whose failure is already logged and counted.
-    /// Returns whether it is still undecodable.
+    /// Returns `None` if it decodes now.
     pub async fn recheck_undecodable_part(
         &self,
         upload: UploadRef,
         part: &PartInfo,
-    ) -> Result<bool, StoreError> {
-        let comparison = self.find_matching_pass(upload, part, IoClass::Scrub).await?;
-        let is_undecodable = comparison.is_none();
-        if let Some(comparison) = comparison {
+        class: IoClass,
+    ) -> Result<Option<DecodingFailure>, StoreError> {
+        let comparison = self.find_matching_pass(upload, part, class).await?;
+        let failure = comparison.as_ref().err().copied();
+        if let Ok(comparison) = comparison {
             self.discard_differing_shards(upload, part, comparison, IoClass::Repair).await;
         }
-        self.record_decoding(upload, part, is_undecodable).await;
-        Ok(is_undecodable)
+        self.record_decoding(upload, part, failure.is_some()).await;
+        Ok(failure)
     }
 
     /// Repair may restore the other shards without reading a wrong one that was kept for them.
@@ -93,7 +101,7 @@ impl SetClient {
             if matches!(self.read_retention(upload).await, Ok(FileRetention::Nothing)) {
                 break;
             }
-            if let Ok(Some(comparison)) =
+            if let Ok(Ok(comparison)) =
                 self.find_matching_pass(upload, &part, IoClass::Repair).await
                 && self.discard_differing_shards(upload, &part, comparison, IoClass::Repair).await
             {
@@ -168,25 +176,27 @@ impl SetClient {
         upload: UploadRef,
         part: &PartInfo,
         class: IoClass,
-    ) -> Result<Option<Comparison>, StoreError> {
+    ) -> Result<Result<Comparison, DecodingFailure>, StoreError> {
         let first = self.compare_shards(upload, part, MemberSet::EMPTY, class).await?;
+        let mut failure = DecodingFailure { unread: first.incomplete };
         if first.has_matching_md5 || first.differences.is_empty() {
-            return Ok(first.has_matching_md5.then_some(first));
+            return Ok(first.has_matching_md5.then_some(first).ok_or(failure));
         }
         // One spare shard detects a wrong block without locating it, so each member is tried too.
         let Comparison { suspects, alternatives, respondents, .. } = first;
         let others = respondents - suspects;
         let extended = others.iter().map(|member| suspects | MemberSet::from_iter([member]));
         for excluded in [suspects].into_iter().chain(alternatives).chain(extended) {
-            if !excluded.is_empty()
-                && (respondents - excluded).len() >= READ_QUORUM
-                && let Ok(comparison) = self.compare_shards(upload, part, excluded, class).await
-                && comparison.has_matching_md5
-            {
-                return Ok(Some(comparison));
+            if excluded.is_empty() || (respondents - excluded).len() < READ_QUORUM {
+                continue;
+            }
+            match self.compare_shards(upload, part, excluded, class).await {
+                Ok(comparison) if comparison.has_matching_md5 => return Ok(Ok(comparison)),
+                Ok(comparison) => failure.unread = failure.unread | comparison.incomplete,
+                Err(_) => failure.unread = MemberSet::ALL,
             }
         }
-        Ok(None)
+        Ok(Err(failure))
     }
 
     async fn compare_shards(

@@ -10,6 +10,7 @@ pub(crate) mod locator;
 pub(crate) mod recoder;
 pub(crate) mod salvage;
 pub(crate) mod shard_call;
+pub(crate) mod undecodable;
 
 use std::time::Duration;
 

@@ -25,6 +25,7 @@ use self::read_budget::ReadBudget;
 use self::rebuild_budget::RebuildBudget;
 use self::straggler_budget::StragglerBudget;
 use crate::read::verification::StripeCrcs;
+use crate::rebuild::diagnosis::DecodingFailure;
 use crate::register::contention::BallotClock;
 use crate::register::queue::ContendedRegisters;
 
@@ -52,6 +53,8 @@ pub struct Resources {
     /// The searches for the members whose shard of a part is wrong.
     pub diagnoses: PartTasks<MemberSet>,
     pub discard_retries: PartTasks<()>,
+    /// The rechecks of undecodable parts for ListParts and Complete.
+    pub decoding_checks: PartTasks<DecodingFailure>,
     /// Moving average of the time that a successful shard read takes.
     pub typical_latency: Mutex<Duration>,
     /// The corrupt shards that this node is reporting to their disks.
@@ -76,6 +79,7 @@ impl Resources {
             stripe_crcs: PartTasks::default(),
             diagnoses: PartTasks::default(),
             discard_retries: PartTasks::default(),
+            decoding_checks: PartTasks::default(),
             typical_latency: Mutex::default(),
             pending_reports: Mutex::default(),
         }

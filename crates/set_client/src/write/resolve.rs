@@ -161,13 +161,17 @@ impl SetClient {
                 false => StoreError::UnreadableParts { numbers: damaged_numbers },
             };
             match (numbers.is_empty(), take(&mut may_change)) {
-                (true, _) => return Ok(parts.into_values().collect()),
+                (true, _) => break,
                 (false, true) => retry.wait_for_next_attempt(cause).await?,
                 (false, false) => return Err(cause),
             }
             (respondents, resolution) =
                 self.resolve_inventories(upload, Readable, Some(&resolution)).await?;
         }
+        let mut parts = Vec::from_iter(parts.into_values());
+        let undecodable = self.find_undecodable_parts(upload, &parts).await?;
+        parts.retain(|part| !undecodable.contains(&part.number));
+        Ok(parts)
     }
 
     /// With the `previous` result of the same request, it also waits for late members.

@@ -13,10 +13,10 @@ use crate::format::{UNDECODABLE_FILE, encode_sealed};
 use crate::{Disk, DiskResult};
 
 const FIRST_CLUSTER_VERSION: u16 = 4;
-/// With `MAX_PARTS_PER_UPLOAD`, the record has at most about 3 MB.
+/// With `MAX_PART_COUNT`, the record has at most about 4 MB.
 const MAX_UPLOAD_COUNT: usize = 8192;
-/// One part suffices to report its upload.
-const MAX_PARTS_PER_UPLOAD: usize = 4;
+/// Beyond this many parts of all uploads, only the first part of a further upload is recorded.
+const MAX_PART_COUNT: usize = 32_768;
 
 pub type UndecodableParts = BTreeMap<UploadRef, BTreeSet<PartInfo>>;
 
@@ -44,10 +44,11 @@ impl Disk {
     /// Changes the list in memory. [`Self::store_undecodable_parts`] makes that durable.
     pub fn set_part_undecodable(&self, upload: UploadRef, part: PartInfo, is_undecodable: bool) {
         self.0.uploads.undecodable.parts.send_modify(|uploads| {
+            let part_count: usize = uploads.values().map(BTreeSet::len).sum();
             let mut parts = uploads.remove(&upload).unwrap_or_default();
             if !is_undecodable {
                 parts.remove(&part);
-            } else if parts.len() < MAX_PARTS_PER_UPLOAD {
+            } else if parts.is_empty() || part_count < MAX_PART_COUNT {
                 parts.insert(part);
             }
             if !parts.is_empty() && uploads.len() < MAX_UPLOAD_COUNT {
