@@ -1,6 +1,6 @@
 //! Lets one proposer of this node work on a register at a time, and hands each the round that its
-//! predecessor committed. The order is that of arrival, but deferrable proposers join it one
-//! at a time.
+//! predecessor committed. Deferrable proposers and the others take turns, each in their order of
+//! arrival.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +26,8 @@ tokio::task_local! {
     static DEFERRABLE_SCOPE: ();
 }
 
-/// Lets the other changes of a register overtake those of `request`, which must repeat them after a timeout.
+/// Limits the changes of such requests to every second round of a busy register. `request` must
+/// repeat them after a timeout.
 pub fn run_as_deferrable<F: Future>(request: F) -> impl Future<Output = F::Output> {
     DEFERRABLE_SCOPE.scope((), request)
 }
@@ -40,8 +41,8 @@ pub struct ProposerLocks {
 #[derive(Default)]
 struct Queue {
     mutex: Arc<tokio::sync::Mutex<()>>,
-    /// A deferrable proposer needs this before `mutex`.
-    deferrable_mutex: Arc<tokio::sync::Mutex<()>>,
+    /// A proposer needs one of these before `mutex`: the second if it is deferrable.
+    class_mutexes: [Arc<tokio::sync::Mutex<()>>; 2],
     /// The holder and the waiters.
     user_count: usize,
 }
@@ -70,14 +71,12 @@ impl ProposerLocks {
             let mut queues = self.queues.lock();
             let queue = queues.entry(id).or_default();
             queue.user_count += 1;
-            [
-                DEFERRABLE_SCOPE.try_with(|()| queue.deferrable_mutex.clone()).ok(),
-                Some(queue.mutex.clone()),
-            ]
+            let is_deferrable = DEFERRABLE_SCOPE.try_get().is_ok();
+            [queue.class_mutexes[usize::from(is_deferrable)].clone(), queue.mutex.clone()]
         };
         // The value exists before the wait, so that a cancelled waiter leaves the queue too.
         let mut lock = ProposerLock { locks: self, id, guards: Vec::new() };
-        for mutex in mutexes.into_iter().flatten() {
+        for mutex in mutexes {
             let guard = timeout_at(deadline, mutex.lock_owned()).await;
             lock.guards.push(guard.map_err(|_| StoreError::Contended)?);
         }
@@ -135,6 +134,21 @@ mod tests {
         assert_eq!(lock.take_committed_round(), None);
         drop(lock);
         assert!(locks.queues.lock().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deferrable_proposers_get_every_second_round() {
+        let (locks, order) = (ProposerLocks::default(), Mutex::new(String::new()));
+        let id = (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters"));
+        let run_proposer = async |class| {
+            let _lock =
+                locks.acquire_lock(id, Instant::now() + Duration::from_mins(1)).await.unwrap();
+            order.lock().push(class);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        let run_proposers = |class| futures::future::join_all([class; 4].map(&run_proposer));
+        tokio::join!(run_proposers('o'), run_as_deferrable(run_proposers('d')));
+        assert_eq!(*order.lock(), "odododod");
     }
 
     #[tokio::test]
