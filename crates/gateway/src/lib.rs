@@ -32,6 +32,7 @@ mod put_view;
 mod requests;
 mod restoration;
 mod revocations;
+mod signer;
 mod state;
 mod uploads;
 mod versions;

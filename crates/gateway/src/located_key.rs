@@ -9,6 +9,8 @@ use barrow_runtime::Environment;
 use barrow_set_client::{Retry, SetClient};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId, UploadRef};
 
+use crate::signer::{check_signer, poll_revocations};
+
 /// No further attempt of a change that loses races against other requests starts after this long.
 pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -74,6 +76,7 @@ impl LocatedKey {
         change: impl Fn(&mut KeyRecord, &StartVector) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
         let change_unless_moved = |record: &mut KeyRecord, starts: &StartVector| {
+            check_signer()?;
             let previous = (!self.is_owner(record)).then(|| record.clone());
             let result = change(record, starts);
             record.name_logged_key(&self.name);
@@ -85,7 +88,12 @@ impl LocatedKey {
                 _ => Ok(result),
             }
         };
-        self.set.change_key_record_with_fence(self.register, fence, change_unless_moved).await?
+        let Self { set, register, .. } = self;
+        tokio::select! {
+            biased;
+            result = set.change_key_record_with_fence(*register, fence, change_unless_moved) => result?,
+            never = poll_revocations(set.id) => match never {},
+        }
     }
 }
 

@@ -139,7 +139,8 @@ impl Completion {
 
     /// Ends the running epoch of `upload`, by publishing it or by reopening it.
     async fn run_epoch(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
-        let error = match self.publish_upload(upload).await {
+        let signer = self.request.signer.as_deref();
+        let error = match self.gateway.run_as_signer(signer, self.publish_upload(upload)).await {
             Ok(object) => return Ok(object),
             // The change below decides the outcome.
             Err(StoreError::OutcomeUnknown) => StoreError::Contended,

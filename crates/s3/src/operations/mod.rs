@@ -40,7 +40,9 @@ pub(crate) async fn run_operation(
         check_bucket_name(&request.target.bucket).or(Err(StoreError::NoSuchBucket))?;
     }
     let (deadline, owner_watch) = (request.get_deadline(operation), request.watch_owner());
+    let (gateway, key_id) = (request.get_gateway().clone(), request.access_key.id.clone());
     let handler = pin!(call_handler(operation, request, payload));
+    let handler = gateway.run_as_signer(Some(&key_id), handler);
     tokio::select! {
         biased;
         result = run_with_deadline(deadline, handler) => result,

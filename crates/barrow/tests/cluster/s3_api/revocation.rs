@@ -7,6 +7,8 @@ use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request};
 use barrow_signature::{CanonicalRequest, Signer, format_timestamp};
 use barrow_testkit::{Cluster, Network, Signal, wait_until};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde_json::json;
 
 use super::access::add_key_with_rights;
@@ -349,6 +351,37 @@ async fn slow_comparison_of_identical_objects_publishes_nothing_after_the_revoca
         }
         assert_eq!(get_code(result), REFUSAL);
         assert_eq!(admin.list_versions(BUCKET, 1000).await?.len(), 1);
+        Ok(true)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn changes_that_wait_for_a_busy_key_are_refused_after_the_revocation() -> Result<()> {
+    repeat_until_conclusive("the key is revoked while its changes wait", async || {
+        let (cluster, _) = start_small_cluster(&[]).await?;
+        add_key(&cluster).await?;
+        let (admin, writer) = (cluster.create_node_client(0), create_key_client(&cluster, 0)?);
+        admin.put_object(BUCKET, "master", "content").await?;
+        cluster.set_fault("all", "--sync-time 200ms").await?;
+        let start_tagging = |index| {
+            let tag = format!("<Tag><Key>index</Key><Value>{index}</Value></Tag>");
+            let request = (build_request(Method::PUT, "master").with_query("tagging", ""))
+                .with_body(format!("<Tagging><TagSet>{tag}</TagSet></Tagging>"));
+            let admin = admin.clone();
+            tokio::spawn(async move { admin.send(&request).await.is_ok() })
+        };
+        let mut taggings: FuturesUnordered<_> = (0..50).map(start_tagging).collect();
+        taggings.by_ref().take(5).count().await;
+        let deletion = tokio::spawn(async move { writer.delete_object(BUCKET, "master").await });
+        taggings.by_ref().take(5).count().await;
+
+        cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+        if taggings.iter().filter(|tagging| !tagging.is_finished()).count() < 10 {
+            return Ok(false);
+        }
+        assert_eq!(get_code(deletion.await?), REFUSAL);
+        assert_eq!(admin.get_object(BUCKET, "master").await?, "content");
         Ok(true)
     })
     .await
