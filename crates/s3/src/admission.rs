@@ -12,7 +12,7 @@ use barrow_types::SetId;
 use http::header::USER_AGENT;
 use tokio::time::{Instant, timeout_at};
 
-use crate::error::{Result, S3Error};
+use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
 use crate::protocol::client::{
@@ -151,10 +151,29 @@ impl Request {
         // A SlowDown costs a client less of its retry quota than a timeout does.
         let client_timeout = match ClientKind::from_headers(&self.head.headers) {
             ClientKind::Crt | ClientKind::JavaSdk => SHORT_QUEUE_TIMEOUT,
-            ClientKind::RustSdk => RUST_SDK_QUEUE_TIMEOUT,
+            // A copy has no body that could stall.
+            ClientKind::RustSdk if !self.head.headers.contains_key("x-amz-copy-source") => {
+                RUST_SDK_QUEUE_TIMEOUT
+            }
             _ => Duration::MAX,
         };
         self.arrival + client_timeout.min(self.service.pools.bodies.get_queue_timeout())
+    }
+
+    /// Returns a function that extends the SlowDown of a retry by the Rust SDK to the queue
+    /// timeout. That client would otherwise use all of its attempts within 20 s.
+    pub fn create_refusal_pacer(
+        &self,
+        operation: Operation,
+    ) -> impl Fn(S3Error) -> S3Error + use<> {
+        let needs_pacing = matches!(operation, Operation::PutObject | Operation::UploadPart)
+            && ClientKind::from_headers(&self.head.headers) == ClientKind::RustSdk
+            && self.is_retry();
+        let end = self.arrival + self.service.pools.bodies.get_queue_timeout();
+        move |error| S3Error {
+            response_end: (needs_pacing && error.code == ErrorCode::SlowDown).then_some(end),
+            ..error
+        }
     }
 
     /// Runs `future`, but cancels it if this is a first attempt and the node becomes isolated.

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use ErrorCode::*;
 use http::{HeaderName, StatusCode};
+use tokio::time::Instant;
 
 pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 
@@ -80,6 +81,7 @@ impl ErrorCode {
             headers: Vec::new(),
             details: Vec::new(),
             is_stale: false,
+            response_end: None,
         }
     }
 }
@@ -105,6 +107,8 @@ pub struct S3Error {
     pub(crate) details: Vec<(&'static str, String)>,
     /// Whether a retry succeeds only with a later signature.
     pub(crate) is_stale: bool,
+    /// Until when whitespace extends the response, which delays the client's next attempt.
+    pub(crate) response_end: Option<Instant>,
 }
 
 impl S3Error {

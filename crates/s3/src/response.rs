@@ -1,19 +1,24 @@
 //! Builds responses.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use http::header::{CONTENT_TYPE, IntoHeaderName, RETRY_AFTER};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
+use tokio::time::{Instant, sleep};
 
 use crate::error::{Result, S3Error};
 use crate::protocol::checksum::{ChecksumFields, TYPE_HEADER, get_names, get_type_name};
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
 use crate::request_id::RequestId;
+
+/// The Rust SDK abandons a response that stalls for 6 s.
+pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An error in a body breaks the connection.
 pub type ResponseBody = UnsyncBoxBody<Bytes, S3Error>;
@@ -97,8 +102,19 @@ impl S3Error {
             response.set_header("x-amz-retry-after", 1000);
         }
         self.headers.into_iter().for_each(|(name, value)| response.set_header(name, value));
-        response
+        match self.response_end {
+            Some(end) => response.map(|body| append_whitespace_until(body, end)),
+            None => response,
+        }
     }
+}
+
+fn append_whitespace_until(body: ResponseBody, end: Instant) -> ResponseBody {
+    let whitespace = stream::unfold((), move |()| async move {
+        sleep(KEEP_ALIVE_INTERVAL).await;
+        (Instant::now() < end).then(|| (Ok(Bytes::from(" ".repeat(16))), ()))
+    });
+    create_streaming_body(body.into_data_stream().chain(whitespace))
 }
 
 impl ChecksumFields {

@@ -208,7 +208,8 @@ impl Service {
         let permit = request.acquire_pool_permit(operation).await?.map(Arc::new);
         // An operation that continues after its client has left owns the request, and so the permit.
         request.head.extensions.insert(permit.clone());
-        let response = run_operation(operation, request, payload).await?;
+        let pace_refusal = request.create_refusal_pacer(operation);
+        let response = run_operation(operation, request, payload).await.map_err(pace_refusal)?;
         Ok(admit_response(response).await?.hold_until_sent(permit))
     }
 }

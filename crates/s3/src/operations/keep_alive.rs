@@ -28,14 +28,12 @@ use crate::request::Request;
 use crate::request_count::LateFailure;
 use crate::request_id::RequestId;
 use crate::response::{
-    Response, ResponseExt, create_streaming_body, create_xml_response, respond_with_xml,
+    KEEP_ALIVE_INTERVAL, Response, ResponseExt, create_streaming_body, create_xml_response,
+    respond_with_xml,
 };
 
 /// The CRT client abandons a request after 31 s without a response.
 pub(crate) const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(25);
-
-/// The Rust SDK abandons a response that stalls for 6 s.
-pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The result of an operation. Its version ids are lost if the status has been sent already.
 pub(crate) struct Document {
@@ -149,7 +147,9 @@ where
 {
     let audit = request.audit.clone();
     audit.lock_fields().ignores_response = true;
-    inherit_deadline(operation(request)).in_current_span().inspect(move |result| {
+    let (gateway, key_id) = (request.get_gateway().clone(), request.access_key.id.clone());
+    let operation = gateway.run_as_signer(Some(&key_id), operation(request));
+    inherit_deadline(operation).in_current_span().inspect(move |result| {
         audit.record_outcome(result.as_ref().map(|Document { versions, .. }| {
             let version = versions.iter().find(|(name, _)| *name == VERSION_HEADER);
             let version_id = version.and_then(|(_, id)| Some(id.as_ref()?.to_string()));

@@ -1,5 +1,7 @@
 //! Admission as a client sees it, and the limits on connections.
 
+use std::time::Instant;
+
 use anyhow::Result;
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
@@ -79,6 +81,46 @@ async fn connections_are_replaced_when_the_queue_depth_needs_another_buffer() ->
         Ok(!is_closed_after_put(replacement).await?)
     })
     .await
+}
+
+/// Checks that the refusal of a PUT by the Rust SDK ends no earlier than the queue timeout.
+async fn check_refusal_duration(header: (&str, &str), attempt: &str) -> Result<()> {
+    let settings =
+        [("admission.permits", "1"), ("admission.queue_timeout", "20s"), ("s3.max_body_lag", "1h")];
+    let (cluster, client) = start_small_cluster(&settings).await?;
+    client.put_object(BUCKET, "source", "content").await?;
+    let mut holder = start_put(&cluster, 1).await?;
+    holder.expect_response(CONTINUE).await?;
+
+    let headers = [
+        header,
+        ("amz-sdk-request", attempt),
+        ("connection", "close"),
+        ("user-agent", "aws-sdk-rust/1.3.5"),
+    ];
+    let start = Instant::now();
+    let head = sign_head(&cluster, "PUT /masters/refused", &headers)?;
+    let mut connection = RawConnection::open(&cluster, &head).await?;
+    connection.expect_response("HTTP/1.1 503").await?;
+    while !connection.read_head().await?.is_empty() {}
+    let duration = start.elapsed();
+    assert!(duration.as_secs() >= 20, "the refusal ended early, after {duration:?}: {header:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn refused_retry_or_copy_of_the_rust_sdk_lasts_for_the_queue_timeout() -> Result<()> {
+    tokio::try_join!(
+        check_refusal_duration(("x-amz-copy-source", "masters/source"), "attempt=1; max=3"),
+        check_refusal_duration(("content-length", "1"), "attempt=2; max=3"),
+    )
+    .map(drop)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the refusal ended early")]
+async fn sdk_for_rust_waits_as_long_as_boto3() {
+    check_refusal_duration(("content-length", "1"), "attempt=1; max=3").await.unwrap();
 }
 
 #[tokio::test]
