@@ -21,7 +21,7 @@ pub fn compute_surplus_fraction(free_fraction: f64) -> f64 {
 pub struct SetLoad {
     /// The members that have answered and are neither slow nor stalled.
     pub live_disk_count: usize,
-    /// The live members and the slow ones.
+    /// The live members and the slow ones, without the full disk of a set that has space.
     pub writable_disk_count: usize,
     pub uploads: UploadCounts,
     /// The member that `uploads` comes from. Gateways use the first live one, so they agree on it.

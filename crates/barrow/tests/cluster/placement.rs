@@ -451,3 +451,24 @@ async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home()
 async fn downloads_from_a_set_without_a_write_quorum_use_no_credit_of_their_home() -> Result<()> {
     download_from_stalled_set(4, 24).await.map(drop)
 }
+
+#[tokio::test]
+async fn new_masters_avoid_a_set_whose_ninth_disk_is_full() -> Result<()> {
+    let site = Site::start(24, 1).await?;
+    let full_disk = &site.list_disks(1)[0];
+    site.cluster.set_fault(full_disk, "--capacity 100000B").await?;
+    crate::repair::wait_for_status(&site.cluster, "the disk has the capacity", |status| {
+        let nodes = status["nodes"].as_array().into_iter().flatten();
+        let mut disks = nodes.flat_map(|node| node["disks"].as_array()).flatten();
+        disks.any(|disk| disk["total_bytes"] == 100_000)
+    })
+    .await?;
+    for node in site.list_nodes(1).split_off(9) {
+        site.cluster.kill_node(node).await?;
+    }
+    let client = site.cluster.create_node_client(site.list_nodes(0)[0]);
+    for key in site.list_keys("master", 0).take(24) {
+        assert_eq!(site.get_owner(&client.create_upload(BUCKET, &key).await?), 0, "{key}");
+    }
+    Ok(())
+}

@@ -23,9 +23,10 @@ fn combine_replies(
     let mut spaces: Vec<_> = members.iter().map(|(.., it)| it.get_usable_space()).collect();
     spaces.sort_by_key(|space| space.available_bytes);
     let space = spaces[MAX_FULL_DISKS.min(spaces.len() - 1)];
+    let has_one_full_disk = spaces[0].available_bytes == 0 && space.available_bytes > 0;
     SetLoad {
         live_disk_count: members.iter().filter(|(member, ..)| !slow.contains(*member)).count(),
-        writable_disk_count: members.len(),
+        writable_disk_count: members.len() - usize::from(has_one_full_disk),
         uploads,
         counting_member,
         bytes_per_second: compute_set_rate(members.iter().map(|(_, load, _)| load.write_rate)),
