@@ -95,7 +95,11 @@ impl SetClient {
         let lock = self
             .resources
             .locks
-            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
+            .acquire_lock(
+                (self.id, self.generation, id),
+                self.is_contended(id),
+                retry.get_deadline(),
+            )
             .await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
@@ -145,7 +149,11 @@ impl SetClient {
         let _lock = self
             .resources
             .locks
-            .acquire_lock((self.id, self.generation, id), retry.get_deadline())
+            .acquire_lock(
+                (self.id, self.generation, id),
+                self.is_contended(id),
+                retry.get_deadline(),
+            )
             .await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {

@@ -26,7 +26,7 @@ tokio::task_local! {
     static DEFERRABLE_SCOPE: ();
 }
 
-/// Limits the changes of such requests to every second round of a busy register. `request` must
+/// Limits the changes of such requests to at most every second round of a busy register. `request` must
 /// repeat them after a timeout.
 pub fn run_as_deferrable<F: Future>(request: F) -> impl Future<Output = F::Output> {
     DEFERRABLE_SCOPE.scope((), request)
@@ -62,9 +62,12 @@ pub struct ProposerLock<'a> {
 }
 
 impl ProposerLocks {
+    /// If `is_contended`, this node gets too few rounds for requests with short timeouts to share
+    /// them equally, so those overtake the deferrable ones.
     pub(crate) async fn acquire_lock(
         &self,
         id: LockId,
+        is_contended: bool,
         deadline: Instant,
     ) -> Result<ProposerLock<'_>, StoreError> {
         let mutexes = {
@@ -72,11 +75,12 @@ impl ProposerLocks {
             let queue = queues.entry(id).or_default();
             queue.user_count += 1;
             let is_deferrable = DEFERRABLE_SCOPE.try_get().is_ok();
-            [queue.class_mutexes[usize::from(is_deferrable)].clone(), queue.mutex.clone()]
+            let class_mutex = queue.class_mutexes[usize::from(is_deferrable)].clone();
+            [(is_deferrable || !is_contended).then_some(class_mutex), Some(queue.mutex.clone())]
         };
         // The value exists before the wait, so that a cancelled waiter leaves the queue too.
         let mut lock = ProposerLock { locks: self, id, guards: Vec::new() };
-        for mutex in mutexes {
+        for mutex in mutexes.into_iter().flatten() {
             let guard = timeout_at(deadline, mutex.lock_owned()).await;
             lock.guards.push(guard.map_err(|_| StoreError::Contended)?);
         }
@@ -125,8 +129,8 @@ mod tests {
             ProposerLocks::default(),
             (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters")),
         );
-        let lock = locks.acquire_lock(id, Instant::now()).await.unwrap();
-        let second = locks.acquire_lock(id, Instant::now()).await;
+        let lock = locks.acquire_lock(id, false, Instant::now()).await.unwrap();
+        let second = locks.acquire_lock(id, false, Instant::now()).await;
         assert_eq!(second.err(), Some(StoreError::Contended));
 
         lock.save_committed_round(Proposal::default());
@@ -141,8 +145,10 @@ mod tests {
         let (locks, order) = (ProposerLocks::default(), Mutex::new(String::new()));
         let id = (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters"));
         let run_proposer = async |class| {
-            let _lock =
-                locks.acquire_lock(id, Instant::now() + Duration::from_mins(1)).await.unwrap();
+            let _lock = locks
+                .acquire_lock(id, false, Instant::now() + Duration::from_mins(1))
+                .await
+                .unwrap();
             order.lock().push(class);
             tokio::time::sleep(Duration::from_secs(1)).await;
         };
@@ -154,11 +160,13 @@ mod tests {
     #[tokio::test]
     async fn register_of_another_set_or_generation_has_its_own_lock_and_round() {
         let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
-        let lock =
-            locks.acquire_lock((SetId(0), SetGeneration::FIRST, id), Instant::now()).await.unwrap();
+        let lock = locks
+            .acquire_lock((SetId(0), SetGeneration::FIRST, id), false, Instant::now())
+            .await
+            .unwrap();
         lock.save_committed_round(Proposal::default());
         for other_id in [(SetId(1), SetGeneration::FIRST, id), (SetId(0), SetGeneration(1), id)] {
-            let other = locks.acquire_lock(other_id, Instant::now()).await.unwrap();
+            let other = locks.acquire_lock(other_id, false, Instant::now()).await.unwrap();
             assert_eq!(other.take_committed_round(), None);
         }
     }
