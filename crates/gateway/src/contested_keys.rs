@@ -51,6 +51,11 @@ impl Gateway {
         Ok(Some(ContestedKey { claim, versions, record }))
     }
 
+    /// Leaves the versions of `key` on the overlooked set, but makes every request ask the home.
+    pub async fn mark_key_contested(&self, key: &ContestedKey) -> Result<(), StoreError> {
+        key.claim.change_record_idempotently(|record| record.mark_contested(&key.record)).await
+    }
+
     /// Removes `key` from the overlooked set. The other owner must have its versions.
     pub async fn abandon_key(&self, key: &ContestedKey) -> Result<(), StoreError> {
         let ContestedKey { claim, versions, record: expected } = key;

@@ -13,6 +13,8 @@
 //!   to a refusal.
 //! - A listing may see a key on two sets. Each row was current when it was scanned, so it returns
 //!   either.
+//!
+//! The exception is a [contested](KeyRecord::is_contested) record, which counts only after a forward.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,7 +64,7 @@ impl Gateway {
             let key = home.with_set(set);
             async move {
                 let record = key.read_record().await?;
-                Ok((key.is_home() || key.is_owner(&record)).then_some((key, record)))
+                Ok((key.is_home() || is_authoritative(&key, &record)).then_some((key, record)))
             }
         };
         let (mut key, mut record) = self
@@ -89,7 +91,7 @@ impl Gateway {
     ) -> Option<(LocatedKey, KeyRecord)> {
         let cached = self.find_cached_owner(home)?;
         match timeout(SILENCE_TIMEOUT, cached.read_record()).await {
-            Ok(Ok(record)) if cached.is_owner(&record) => return Some((cached, record)),
+            Ok(Ok(record)) if is_authoritative(&cached, &record) => return Some((cached, record)),
             _ => self.forget_owner(home),
         }
         None
@@ -171,8 +173,8 @@ impl Gateway {
                 Route::Cached(key) => {
                     let has_run_change = AtomicBool::new(false);
                     let change_if_owner = |record: &mut KeyRecord| {
-                        has_run_change.fetch_or(key.is_owner(record), Relaxed);
-                        key.is_owner(record).then(|| change(record))
+                        has_run_change.fetch_or(is_authoritative(&key, record), Relaxed);
+                        is_authoritative(&key, record).then(|| change(record))
                     };
                     let outcome = key.change_record(change_if_owner).await;
                     if let Ok(Some(result)) = outcome {
@@ -247,6 +249,11 @@ impl Gateway {
     pub(crate) fn forget_owner(&self, key: &LocatedKey) {
         self.owners.0.lock().pop(&key.register);
     }
+}
+
+/// Returns whether `record` proves, without the home, that the set of `key` is the only owner.
+fn is_authoritative(key: &LocatedKey, record: &KeyRecord) -> bool {
+    key.is_owner(record) && !record.is_contested()
 }
 
 /// Commits [`KeyRecord::transfer_key`], and returns where the key is, even if another request has

@@ -3,17 +3,18 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Result;
-use barrow_client::{Client, Content, Method, Request};
+use anyhow::{Context, Result};
+use barrow_client::{Client, Content, Method, Request, Upload};
 use barrow_testkit::{Cluster, wait_until};
 use serde_json::Value;
 
 use crate::expansion::{
     configure_one_set, get_content, list_keys, run_with_config, upload_master_to_set,
 };
+use crate::lost_objects::delete_lost;
 use crate::repair::wait_for_status;
 use crate::s3_api::wait_for_newest_version;
-use crate::salvage::list_versions;
+use crate::salvage::{list_versions, run_salvage};
 use crate::{BUCKET, start_cluster_with, wait_for_answer};
 
 /// Empties and resets the first set with the file from before the expansion.
@@ -179,10 +180,17 @@ async fn bucket_of_an_overlooked_set_outlasts_the_deletion_of_a_namesake() -> Re
     Ok(client.verify_version(BUCKET, key, "null", get_content()).await?)
 }
 
-#[tokio::test]
-async fn home_without_space_for_an_overlooked_version_serves_again() -> Result<()> {
-    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |client, key| {
-        Ok(client.put_object(BUCKET, key, Content::new(1, 64 << 20)).await.map(drop)?)
+fn get_large_content() -> Content {
+    Content::new(1, 64 << 20)
+}
+
+/// Returns once the merge of a key has failed because a version does not fit into its home. Also
+/// returns an upload that was open on the added set.
+async fn fail_merge_for_lack_of_space() -> Result<(Cluster, Client, String, Upload)> {
+    let mut upload = None;
+    let (cluster, client, key) = overwrite_key_of_overlooked_set(async |client, key| {
+        upload = Some(client.create_upload(BUCKET, key).await?);
+        Ok(client.put_object(BUCKET, key, get_large_content()).await.map(drop)?)
     })
     .await?;
     cluster.set_fault("all", "--capacity 8MiB").await?;
@@ -190,14 +198,70 @@ async fn home_without_space_for_an_overlooked_version_serves_again() -> Result<(
         (0..12)
             .all(|index| status["nodes"][index / 3]["disks"][index % 3]["total_bytes"] == 8 << 20)
     };
-    wait_for_status(cluster, "the capacity applies", is_small).await?;
+    wait_for_status(&cluster, "the capacity applies", is_small).await?;
     cluster.start_nodes(4..8).await?;
-    wait_for_status(cluster, "both sets serve", |status| {
+    wait_for_status(&cluster, "both sets serve", |status| {
         (0..2).all(|set| status["sets"][set]["is_reset_pending"] == false)
     })
     .await?;
+    Ok((cluster, client, key, upload.context("no upload was created")?))
+}
+
+#[tokio::test]
+async fn home_without_space_for_an_overlooked_version_serves_again() -> Result<()> {
+    let (_cluster, client, key, _) = &fail_merge_for_lack_of_space().await?;
     assert_eq!(wait_for_answer(async || client.get_object(BUCKET, key).await).await??, "later");
     Ok(())
+}
+
+#[tokio::test]
+async fn unmerged_key_serves_no_replaced_object_while_its_home_is_down() -> Result<()> {
+    let (cluster, _, key, upload) = &fail_merge_for_lack_of_space().await?;
+    let client = &cluster.create_node_client(4);
+    assert_eq!(wait_for_answer(async || client.get_object(BUCKET, key).await).await??, "later");
+    cluster.kill_nodes(0..4).await?;
+    match client.get_object(BUCKET, key).await {
+        Ok(body) => panic!("GET returns the replaced object, with size={}", body.len()),
+        Err(error) => assert!(error.is_retryable(), "{error}"),
+    }
+    cluster.start_nodes(0..4).await?;
+    wait_for_answer(async || client.put_object(BUCKET, key, "last").await).await??;
+    let reader = &cluster.create_node_client(0);
+    assert_eq!(wait_for_answer(async || reader.get_object(BUCKET, key).await).await??, "last");
+    // Its Complete would publish on the added set, where no reader looks.
+    let refusal = wait_for_answer(async || client.list_parts(upload).await).await?.unwrap_err();
+    assert_eq!(refusal.get_code(), "NoSuchUpload");
+    Ok(())
+}
+
+#[tokio::test]
+async fn unmerged_version_is_not_lost_while_the_added_set_has_its_shards() -> Result<()> {
+    let (cluster, client, key, _) = &fail_merge_for_lack_of_space().await?;
+    let path = cluster.get_directory().join("lost.json");
+    wait_until("the version is listed as at risk", || async {
+        let output = cluster.try_command(&["admin", "at-risk", "--json"]).await?.stdout;
+        fs::write(&path, &output)?;
+        Ok(serde_json::from_slice::<Value>(&output)?["objects"][0]["upload_id"].is_string())
+    })
+    .await?;
+    let mut report: Value = fs::read_to_string(&path)?.parse()?;
+    // The list may be from a node of an earlier release.
+    let availability = std::mem::replace(&mut report["objects"][0]["availability"], "lost".into());
+    fs::write(&path, report.to_string())?;
+    let outcome = delete_lost(cluster, &path.display().to_string()).await?;
+    assert!(
+        availability == "unavailable" && outcome.contains("Deleted 0 of the 1"),
+        "availability={availability}: {outcome}"
+    );
+
+    cluster.clear_fault("all").await?;
+    let disks = Vec::from_iter(cluster.nodes[4..].iter().flat_map(|node| node.disks.clone()));
+    wait_until("the salvage finds space", || async {
+        Ok(run_salvage(cluster, &disks, "--yes").await?.0 == 0)
+    })
+    .await?;
+    let ids = list_versions(client).await?;
+    Ok(client.verify_version(BUCKET, key, &ids[1], get_large_content()).await?)
 }
 
 #[tokio::test]

@@ -74,12 +74,15 @@ impl Administration {
         match self.copy_versions(key, &disks).await {
             Ok(true) => self.gateway.abandon_key(key).await?,
             Err(error) if is_repeatable(&error) => return Err(error.into()),
-            result => tracing::error!(
-                key = %key.claim.name,
-                set = set.id.0,
-                error = result.err().map(tracing::field::display),
-                "cannot move all versions of the key, so the set keeps them"
-            ),
+            result => {
+                self.gateway.mark_key_contested(key).await?;
+                tracing::error!(
+                    key = %key.claim.name,
+                    set = set.id.0,
+                    error = result.err().map(tracing::field::display),
+                    "cannot move all versions of the key, so the set keeps them"
+                );
+            }
         }
         Ok(())
     }

@@ -24,6 +24,9 @@ use crate::records::invocations::InvocationLog;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
+/// Marks the record of an overlooked set whose merge has failed. Another set may own the key too.
+const CONTESTED_OWNERSHIP: Ownership = Ownership::Owned(Generation(u32::MAX as u64));
+
 /// The home's pointer to another set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Forward {
@@ -224,6 +227,19 @@ impl KeyRecord {
     pub fn exclude_forward(&mut self, claim: &Self) {
         if self.get_ownership() == Ownership::Initial {
             self.placement.ownership = claim.get_ownership();
+        }
+    }
+
+    /// Returns whether requests may use this record only if the key's home forwards to it.
+    pub fn is_contested(&self) -> bool {
+        self.get_ownership() == CONTESTED_OWNERSHIP && self.placement.home.is_some()
+    }
+
+    /// Keeps the versions of `claim`, an earlier value of this record, but ends its uploads.
+    pub fn mark_contested(&mut self, claim: &Self) {
+        if self.get_ownership() == claim.get_ownership() {
+            self.placement.ownership = CONTESTED_OWNERSHIP;
+            claim.uploads.iter().for_each(|upload| _ = self.abort_upload(upload.id));
         }
     }
 
