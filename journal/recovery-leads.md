@@ -20,12 +20,12 @@ Later testers left these leads.
 | Suspended versioning drops an overlooked null version | [Fixed](bugs/suspended_namesake_drops_null_version.md) |
 | Crashes during a merge | [Fixed](bugs/interrupted_merge_is_never_repeated.md). Afterwards, all 96 versions of 24 keys were right in one run that killed 1, 3 or 8 nodes about every second key |
 | A merge drops the open uploads of a contested key | It does. ListParts had answered `NoSuchUpload` since the reset, and Complete does afterwards, so no client is misled |
-| An expiry under the overlooked bucket's rule succeeds after the merge | Not run. By reading, it names the bucket's generation, and a namesake has another |
+| An expiry under the overlooked bucket's rule succeeds after the merge | Not reproduced in one run with a sweep every 100 ms and 20 pauses of the home. All 80 versions stayed |
 | Without survivors, 8 disks of any older generation close a gap | [Fixed](bugs/earlier_generation_closes_gap.md) where a later disk shows that |
 | Removing the reset's signer during a gap locks out every key | It does. Adding its id again, with a new secret, lets `confirm-records` succeed |
-| `too few disks` for versions of an earlier generation | Not run. By reading, fewer than 8 disks of that generation were left. It changes nothing |
-| A reset asks for that of a set that never joined | Not run. That set has no data |
-| The reset of a lost overlooked set opens a gap | Not run. By reading, that is needed if fewer than 4 disks with the earlier records survive |
+| `too few disks` for versions of an earlier generation | Not reproduced in two histories with two losses each. Deleted versions on the first survivors were `superseded`, the exit status was 0, and all keys were right |
+| A reset asks for that of a set that never joined | It does, in one run. After both resets, a revoked key got 403, salvage restored the master, and the expansion finished |
+| The reset of a lost overlooked set opens a gap | Not reproduced in three runs with 3 or 6 survivors. Salvage restored the masters and the bucket's object lock. Without versioning, the earlier object of a key that was written meanwhile is `superseded`, whereas a merge keeps it |
 
 These scripts for 0.2.0 stop in their set-up, because they depend on its reset.
 

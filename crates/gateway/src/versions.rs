@@ -15,6 +15,8 @@ use crate::state::Gateway;
 
 /// On a contended key, one attempt can wait many seconds for the register, which outdates its view.
 const VIEW_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Earlier cluster versions merge the entries of a long log, so each further one would displace another.
+const ABSENT_DELETION_VERSION: u16 = 4;
 
 /// What a change of one version does besides its swap.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +79,18 @@ impl Gateway {
             };
             let (policy, view) = futures::join!(self.read_unconfirmed_policy(&key), read_view);
             let (policy, view) = (&policy?, &view?);
-            let swap = |record: &mut KeyRecord| change(record, &policy.get_policy(), view);
+            let deleted_id = id.filter(|&id| {
+                kind == ChangeKind::Deletion
+                    && id != VersionId::Null
+                    && key.set.get_write_version() >= ABSENT_DELETION_VERSION
+            });
+            let swap = |record: &mut KeyRecord| {
+                let absent_id =
+                    deleted_id.filter(|_| matches!(record.find_version(id, view), Ok(None)));
+                let result = change(record, &policy.get_policy(), view)?;
+                absent_id.into_iter().for_each(|id| record.log_absent_deletion(id));
+                Ok(result)
+            };
             let result = match swap(&mut record) {
                 Err(error) if kind == ChangeKind::Expiry => Err(error),
                 _ if view.target.is_none() && view.newest.is_none() => {

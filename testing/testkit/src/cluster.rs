@@ -68,7 +68,8 @@ pub struct Cluster {
     /// The authority that signed the nodes' certificates, if they serve HTTPS.
     pub ca_certificate: Option<PathBuf>,
     pub(crate) trusted_proxies: Vec<barrow_config::Network>,
-    pub(crate) binary: PathBuf,
+    /// The executable that runs the commands.
+    pub binary: PathBuf,
     // Fields drop in order: the processes end before their directory and ports are released.
     pub(crate) _launcher: Process,
     pub(crate) processes: Vec<Mutex<Process>>,

@@ -236,6 +236,10 @@ fn update_entries(
 ) -> Result<()> {
     for entry in entries {
         let update = updates.iter().find(|update| update.upload_id == entry.upload_id);
+        // The old disks may have only the deletion of a version, which is not listed once it is removed.
+        if update.is_none() && entry.state == SalvageState::Removed {
+            continue;
+        }
         let mut update = update
             .with_context(|| format!("{}: the key or the old disks have changed", entry.key))?
             .clone();

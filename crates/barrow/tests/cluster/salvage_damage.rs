@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use barrow_client::{Client, Content};
 use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
-use barrow_testkit::{Disk, wait_until};
+use barrow_testkit::{Cluster, Disk, wait_until};
 use fastrand::Rng;
 use tokio::time::timeout;
 
@@ -366,5 +366,54 @@ async fn salvage_does_not_wait_for_hung_reads_that_it_does_not_need() -> Result<
 
     check_salvage(cluster, &old_disks[..2], "--yes", (0, "has not finished a read in time"))
         .await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+/// Resets a set with one object and 7 survivors, and returns 2 further old disks. The first needs
+/// `delay_seconds` to list the object's directory.
+async fn reset_with_slow_listing(cluster: &mut Cluster, delay_seconds: u32) -> Result<Vec<Disk>> {
+    cluster.wait_until_healthy().await?;
+    let old_disks = replace_disks(cluster, 0..5, "old").await?[..2].to_vec();
+    let shard = fs::canonicalize(&old_disks[0].find_files("shard")[0])?;
+    // No disk fault applies to an old disk, so every node preloads a library.
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/slow_directory.c");
+    let library = cluster.get_directory().join("slow_directory.so");
+    let options = ["-shared", "-fPIC", source, "-ldl", "-o"];
+    assert!(Command::new("cc").args(options).arg(&library).status()?.success());
+    let prefix = [
+        "env".to_owned(),
+        format!("LD_PRELOAD={}", library.display()),
+        format!("SLOW_DIRECTORY={}", shard.parent().context("a shard has no directory")?.display()),
+        format!("DELAY_SECONDS={delay_seconds}"),
+    ];
+    cluster.kill_nodes(0..12).await?;
+    cluster.nodes.iter_mut().for_each(|node| _ = node.command.splice(..0, prefix.clone()));
+    cluster.start_nodes(0..12).await?;
+    reset_set(cluster).await.map(|()| old_disks)
+}
+
+#[tokio::test]
+async fn salvage_waits_for_a_slow_listing_of_a_disk_that_it_needs() -> Result<()> {
+    let (cluster, client) = &mut start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    let old_disks = &reset_with_slow_listing(cluster, 7).await?;
+    flip_bit(&find_shard(&old_disks[1], 100 * KIB)?, 100)?;
+
+    check_salvage(cluster, old_disks, "--yes", (0, "Versions restored: 1.")).await?;
+    let mut logs = cluster.nodes.iter().map(|node| String::from_iter(node.read_log()));
+    assert!(logs.any(|log| log.contains("delaying opendir")), "no listing was delayed");
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
+async fn salvage_does_not_wait_for_a_hung_listing_that_it_does_not_need() -> Result<()> {
+    let (cluster, client) = &mut start_cluster().await?;
+    let content = Content::new(1, 100 * KIB);
+    client.put_object(BUCKET, "master", content).await?;
+    let old_disks = &reset_with_slow_listing(cluster, 3600).await?;
+
+    let salvage = check_salvage(cluster, old_disks, "--yes", (0, "it was not listed in time"));
+    timeout(Duration::from_mins(3), salvage).await.context("salvage waits for the listing")??;
     Ok(client.verify_object(BUCKET, "master", content).await?)
 }

@@ -76,7 +76,8 @@ impl<'a> ObjectFiles<'a> {
         {
             return Ok(FileSearch::Complete);
         }
-        files.old = old_files.list_inventories().await;
+        let is_enough = |old: &_| files.find_missing_part_members(old).is_none();
+        files.old = old_files.list_inventories(is_enough).await;
         match files.find_missing_part_members(&files.old) {
             Some(members) => confirm_absence(old_files, set, members, silent),
             None => Ok(FileSearch::Recoverable(files)),

@@ -15,17 +15,21 @@ use tokio::time::timeout;
 use super::old_member::OldMember;
 use super::old_set::OldSet;
 
+const SLOW_LISTING_REASON: &str = "it was not listed in time";
+
 pub(super) type OldInventories<'a> = Vec<(&'a OldMember<'a>, Inventory)>;
 
 pub(super) struct OldFiles<'a> {
     old_set: &'a OldSet<'a>,
     pub upload: UploadRef,
     skipped: Mutex<BTreeSet<String>>,
+    /// Whether a listing may omit slow disks, although any may have a block that the others lack.
+    pub skips_slow_disks: bool,
 }
 
 impl<'a> OldFiles<'a> {
     pub fn new(old_set: &'a OldSet<'a>, upload: UploadRef) -> Self {
-        Self { old_set, upload, skipped: Mutex::default() }
+        Self { old_set, upload, skipped: Mutex::default(), skips_slow_disks: false }
     }
 
     /// Names each file that was skipped, with its disk and the reason.
@@ -38,11 +42,15 @@ impl<'a> OldFiles<'a> {
         let has_shard = |inventories: &OldInventories<'_>| {
             inventories.iter().any(|(_, it)| !it.committed.is_empty() || !it.corrupt.is_empty())
         };
-        has_shard(&self.list_inventories().await) || self.has_skipped_files()
+        has_shard(&self.list_inventories(has_shard).await) || self.has_skipped_files()
     }
 
     pub fn has_skipped_files(&self) -> bool {
         !self.skipped.lock().is_empty()
+    }
+
+    pub fn has_skipped_slow_disk(&self) -> bool {
+        self.skipped.lock().iter().any(|it| it.ends_with(SLOW_LISTING_REASON))
     }
 
     pub fn record_skipped_file(&self, name: &str, location: &str, reason: &str) {
@@ -80,12 +88,33 @@ impl<'a> OldFiles<'a> {
         reads.filter_map(std::future::ready).next().await
     }
 
-    /// Waits for every disk, because any may have a block that the others lack.
-    pub async fn list_inventories(&self) -> OldInventories<'a> {
+    /// With `skips_slow_disks`, it omits those that lag behind inventories which satisfy `is_enough`.
+    pub async fn list_inventories(
+        &self,
+        is_enough: impl Fn(&OldInventories<'a>) -> bool,
+    ) -> OldInventories<'a> {
+        let (members, name) = (&self.old_set.members, "the directory");
         let create_call = |disk| ListOldFiles { disk, upload: self.upload };
-        let listings = self.old_set.members.iter().map(|member| async move {
-            Some((member, self.read_file(member, "the directory", create_call).await?))
-        });
-        futures::future::join_all(listings).await.into_iter().flatten().collect()
+        let list_files = |index: usize| async move {
+            (index, self.read_file(&members[index], name, create_call).await)
+        };
+        let mut listings: FuturesUnordered<_> = (0..members.len()).map(list_files).collect();
+        let (mut unanswered, mut inventories) = (BTreeSet::from_iter(0..members.len()), Vec::new());
+        loop {
+            match timeout(PartSalvage::STRAGGLER_TIMEOUT, listings.next()).await {
+                Ok(Some((index, inventory))) => {
+                    unanswered.remove(&index);
+                    inventories.extend(inventory.map(|it| (&members[index], it)));
+                }
+                Err(_) if !self.skips_slow_disks || !is_enough(&inventories) => {}
+                Ok(None) | Err(_) => break,
+            }
+        }
+        for index in unanswered {
+            let location = members[index].describe_location();
+            self.record_skipped_file(name, &location, SLOW_LISTING_REASON);
+        }
+        inventories.sort_by_key(|&(member, _)| &member.disk);
+        inventories
     }
 }

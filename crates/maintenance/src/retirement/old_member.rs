@@ -16,7 +16,7 @@ use barrow_protocol::messages::{
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
-use barrow_types::{Limit, RegisterId, Retirements};
+use barrow_types::{Limit, RegisterId, Retirements, SET_SIZE};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -91,6 +91,24 @@ impl<'a> OldMember<'a> {
         let Some(Ok(Some(starts))) = self.starts.get() else { return false };
         let member = self.disk.member;
         starts.get_start_number(member) < self.latest_starts.lock().get_start_number(member)
+    }
+
+    /// Returns `None` unless the disk knows a start with a nonce, which those of release 0.1.0 lack.
+    fn find_unique_starts(&self) -> Option<&StartVector> {
+        let starts = self.starts.get()?.as_ref().ok()?.as_ref()?;
+        has_common_start(starts, starts).then_some(starts)
+    }
+
+    /// Returns whether the starts prove that this disk has `other`'s history, or a continuation of it.
+    pub fn continues_history(&self, other: &Self) -> bool {
+        let starts = self.find_unique_starts().zip(other.find_unique_starts());
+        starts.is_some_and(|(own, other)| has_common_start(own, other) && own.includes(other))
+    }
+
+    /// Returns whether the disks are from two histories, or every member has started between their ends.
+    pub fn has_disjoint_starts(&self, other: &Self) -> bool {
+        let starts = self.find_unique_starts().zip(other.find_unique_starts());
+        starts.is_some_and(|(own, other)| !has_common_start(own, other))
     }
 
     /// The inner error means that the data is missing or damaged. The outer one means that the disk
@@ -172,6 +190,14 @@ impl<'a> OldMember<'a> {
         let scan = self.call_database(create_call).await?;
         Ok(scan.unwrap_or(DiskScan { rows: Vec::new(), end: Position::End }))
     }
+}
+
+/// Only a start number above `u32::MAX` has a nonce.
+fn has_common_start(left: &StartVector, right: &StartVector) -> bool {
+    (0..SET_SIZE).any(|member| {
+        let number = left.get_start_number(member);
+        number > u32::MAX.into() && number == right.get_start_number(member)
+    })
 }
 
 /// Returns a name such as `store7:/mnt/old`, or `store7/disk3` for a configured disk.

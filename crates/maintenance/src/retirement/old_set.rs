@@ -33,6 +33,8 @@ pub(super) struct OldVersion {
     pub is_from_quorum: bool,
     /// Whether it was deleted or replaced before the loss, which a few disks have missed.
     pub is_outdated: bool,
+    /// Whether it is absent only from the record of disks that may be from another history of the set.
+    pub is_disputed: bool,
 }
 
 /// The old disks of one set, of any generations.
@@ -187,6 +189,7 @@ impl<'a> OldSet<'a> {
             retired,
             is_from_quorum: self.is_quorum(members),
             is_outdated: false,
+            is_disputed: false,
         };
         Ok(versions.into_values().rev().map(create_version).collect())
     }

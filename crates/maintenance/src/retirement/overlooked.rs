@@ -97,7 +97,12 @@ impl Administration {
         for retired in key.versions.iter().cloned() {
             let files =
                 OldFiles::new(disks, key.claim.get_upload_ref(retired.version.label.upload));
-            let old = OldVersion { retired, is_from_quorum: true, is_outdated: false };
+            let old = OldVersion {
+                retired,
+                is_from_quorum: true,
+                is_outdated: false,
+                is_disputed: false,
+            };
             match self.copy_version(key, &files, &old).await {
                 Err(error) if is_repeatable(&error) => return Err(error),
                 Ok(true) => {}

@@ -8,8 +8,8 @@ use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatStat
 use barrow_protocol::records::VersionPresence;
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{
-    Incarnation, Limit, MemberSet, NodeId, ObjectData, ObjectKey, RegisterId, SET_SIZE, SetId,
-    UploadRef, mark_rare_branch,
+    Incarnation, Limit, MemberSet, NodeId, ObjectData, ObjectKey, RegisterId, SET_SIZE,
+    SetGeneration, SetId, UploadRef, mark_rare_branch,
 };
 use futures::StreamExt;
 use futures::future::join_all;
@@ -256,16 +256,25 @@ impl Administration {
         let mut entries = Vec::new();
         for old in self.list_candidates(old_set, key).await? {
             let (label, object) = (old.retired.version.label, old.retired.version.object.as_ref());
-            let old_files = OldFiles::new(old_set, get_upload_ref(&old));
             let deadline = step.as_ref().and_then(|step| step.deadline);
-            let result = match old.is_outdated {
-                true => self.remove_outdated_version(&old, step.is_some()).await.map(|it| (it, 0)),
-                false => self.salvage_version(&old_files, &old, step.as_deref_mut()).await,
+            let mut skips_slow_disks = true;
+            let (result, old_files) = loop {
+                let old_files = open_files(old_set, &old, skips_slow_disks);
+                let result = match old.is_outdated {
+                    true => {
+                        self.remove_outdated_version(&old, step.is_some()).await.map(|it| (it, 0))
+                    }
+                    false => self.salvage_version(&old_files, &old, step.as_deref_mut()).await,
+                };
+                if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
+                    // A version that fails in every call must leave the others their time.
+                    step.deadline = deadline;
+                }
+                if result.is_ok() || !old_files.has_skipped_slow_disk() {
+                    break (result, old_files);
+                }
+                skips_slow_disks = false;
             };
-            if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
-                // A version that fails in every call must leave the others their time.
-                step.deadline = deadline;
-            }
             let (state, remaining_bytes) = result.clone().unwrap_or((SalvageState::Failed, 0));
             entries.push(SalvageEntry {
                 key: key.clone(),
@@ -292,10 +301,16 @@ impl Administration {
         let retirements = self.cluster.get_retirements();
         let home = self.gateway.get_home_set(RegisterId::for_key(key));
         old_set.add_outdated_versions(&retirements, key, &home, &mut versions).await?;
+        self.add_deleted_versions(old_set, key, &home, &mut versions).await?;
         let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
         for retired in self.gateway.list_other_versions(key, &known_ids).await? {
-            let version = OldVersion { retired, is_from_quorum: false, is_outdated: false };
-            if OldFiles::new(old_set, get_upload_ref(&version)).has_shards().await {
+            let version = OldVersion {
+                retired,
+                is_from_quorum: false,
+                is_outdated: false,
+                is_disputed: false,
+            };
+            if open_files(old_set, &version, true).has_shards().await {
                 versions.push(version);
             }
         }
@@ -306,7 +321,7 @@ impl Administration {
     pub(super) async fn salvage_version(
         &self,
         old_files: &OldFiles<'_>,
-        OldVersion { retired, is_from_quorum, .. }: &OldVersion,
+        OldVersion { retired, is_from_quorum, is_disputed, .. }: &OldVersion,
         step: Option<&mut Step>,
     ) -> Result<(SalvageState, u64), StoreError> {
         let object = retired.version.object.as_ref();
@@ -315,7 +330,18 @@ impl Administration {
             step.filter(|step| step.deadline.is_none_or(|deadline| Instant::now() < deadline));
         let (mut owner, mut presence) = self.gateway.check_presence(retired).await?;
         match presence {
+            // 8 old disks of the live generation may be from before a reset by 0.2.0. Without a log,
+            // a version that this has dropped looks like a deleted one.
+            VersionPresence::Superseded
+                if *is_from_quorum
+                    && owner.set.generation == SetGeneration::FIRST
+                    && (retired.is_versioning_enabled || !retired.version.label.is_null)
+                    && !self.gateway.locate_key(&retired.key).await?.1.has_logged_deletion() =>
+            {
+                presence = VersionPresence::Uncertain
+            }
             _ if *is_from_quorum => {}
+            VersionPresence::Missing if *is_disputed => presence = VersionPresence::Uncertain,
             VersionPresence::Missing => return Ok((SalvageState::TooFewDisks, 0)),
             VersionPresence::LockMissing => presence = VersionPresence::Present,
             _ => {}
@@ -402,8 +428,15 @@ fn find_read_error(old_set: &OldSet<'_>, live_set: &SetClient) -> Option<String>
         .then(|| describe_incomplete_records(live_set.id))
 }
 
-fn get_upload_ref(OldVersion { retired, .. }: &OldVersion) -> UploadRef {
-    UploadRef { register: RegisterId::for_key(&retired.key), id: retired.version.label.upload }
+fn open_files<'a>(
+    old_set: &'a OldSet<'a>,
+    OldVersion { retired, .. }: &OldVersion,
+    skips_slow_disks: bool,
+) -> OldFiles<'a> {
+    let mut files =
+        OldFiles::new(old_set, UploadRef::new(&retired.key, retired.version.label.upload));
+    files.skips_slow_disks = skips_slow_disks;
+    files
 }
 
 async fn list_incarnations(set: &SetClient) -> Vec<Incarnation> {

@@ -14,6 +14,7 @@ use crate::lost_sets::{LOST_SET, Site};
 use crate::repair::wait_for_status;
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::{replace_disks, run_salvage};
+use crate::salvage_order::{reset_with_stopped_survivors, stop_survivors};
 use crate::{BUCKET, start_cluster, wait_for_answer};
 
 async fn snapshot_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<Vec<DiskSnapshot>> {
@@ -173,34 +174,25 @@ async fn plain_bucket_outlives_the_only_set_that_had_it() {
     assert!(find_plain_bucket_after_reset_of_home().await.unwrap(), "known issue: it is absent");
 }
 
-async fn read_deleted_version_after_salvages_in_order() -> Result<bool> {
+async fn read_deleted_key_after_salvages_in_order() -> Result<bool> {
     let (cluster, _) = &start_cluster().await?;
-    let (client, mut id, mut generations) = (cluster.create_node_client(0), None, Vec::new());
-    client.set_versioning(BUCKET, "Enabled").await?;
-    for suffix in ["first", "second"] {
-        cluster.wait_until_healthy().await?;
-        cluster.kill_nodes(9..12).await?;
-        match id.take() {
-            None => id = Some(client.put_version(BUCKET, "master", "content").await?),
-            Some(id) => client.delete_version(BUCKET, "master", &id).await?,
-        }
-        generations.push(replace_disks(cluster, 0..9, suffix).await?);
-        cluster.start_nodes(9..12).await?;
-        reset_set(cluster).await?;
-    }
-    for old_disks in &generations {
-        run_salvage(cluster, old_disks, "--yes").await?;
+    let client = cluster.create_node_client(0);
+    stop_survivors(cluster).await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    let first_disks = reset_with_stopped_survivors(cluster, "first").await?;
+    stop_survivors(cluster).await?;
+    client.delete_version(BUCKET, "master", "null").await?;
+    let second_disks = reset_with_stopped_survivors(cluster, "second").await?;
+    for old_disks in [first_disks, second_disks] {
+        run_salvage(cluster, &old_disks, "--yes").await?;
     }
     read_existence(cluster, 0).await
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn salvage_of_a_later_generation_removes_a_version_of_an_earlier_one() {
-    assert!(
-        !read_deleted_version_after_salvages_in_order().await.unwrap(),
-        "known issue: it exists"
-    );
+async fn salvage_of_a_later_generation_removes_a_deleted_null_version() {
+    assert!(!read_deleted_key_after_salvages_in_order().await.unwrap(), "known issue: it exists");
 }
 
 async fn read_deleted_key_after_salvage_without_survivors() -> Result<bool> {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use barrow_types::{ObjectKey, SetGeneration, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use super::{ChangePage, KeyRecord};
 use crate::records::version::VersionLabel;
@@ -23,16 +24,24 @@ pub(super) enum VersionChange {
     /// A rule has added a delete marker above it.
     ExpiryMarker = 3,
     Tagging = 4,
+    /// A client has named a version that the key lacked. The entry has the fingerprint of its id.
+    AbsentDeletion = 5,
 }
 
 /// The log has no lower sequence but 0, so the values in between can stand for a [`VersionChange`].
 const MIN_SEQUENCE: u64 = 16;
+const SURROGATE_BASE: u64 = 1 << 39;
 
 /// Returns what the log has in place of a sequence that may not be unique. All objects of release
 /// 0.1.0 have 0, and null versions of the same millisecond share one. As a time, it is before 2005.
 fn compute_surrogate_sequence(upload: UploadId) -> u64 {
-    const BASE: u64 = 1 << 39;
-    BASE + (upload.nonce ^ upload.number.rotate_left(20)) % BASE
+    SURROGATE_BASE + (upload.nonce ^ upload.number.rotate_left(20)) % SURROGATE_BASE
+}
+
+/// Unlike a sequence, the result depends on all of `id`, so a wrong id matches no version.
+fn compute_id_fingerprint(id: VersionId) -> u64 {
+    let digest = Sha256::digest(id.to_string());
+    SURROGATE_BASE + u64::from_le_bytes(std::array::from_fn(|index| digest[index])) % SURROGATE_BASE
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -225,6 +234,35 @@ impl KeyRecord {
         let archived = pages.iter().flat_map(|page| &page.entries).copied();
         (label.is_null && log.null_changed_in > earlier.null_changed_in)
             || log.list_entries().chain(archived).any(is_later_removal)
+    }
+
+    /// Must follow a client's successful deletion of the unique `id`, if the key lacked that version.
+    pub fn log_absent_deletion(&mut self, id: VersionId) {
+        self.log_version_change(compute_id_fingerprint(id), VersionChange::AbsentDeletion);
+    }
+
+    /// Returns false if [`Self::find_absent_deletion`] finds no id.
+    pub fn may_have_absent_deletion(&self) -> bool {
+        self.changes.as_ref().is_some_and(|log| {
+            log.get_page_count() > 0
+                || log.list_entries().any(|it| it.is_change(VersionChange::AbsentDeletion))
+        })
+    }
+
+    /// Returns the first generation in which a client has deleted `id` while the key lacked it.
+    /// `pages` starts with the pages of this record's log.
+    pub fn find_absent_deletion(
+        &self,
+        pages: &[ChangePage],
+        id: VersionId,
+    ) -> Option<SetGeneration> {
+        let (log, fingerprint) = (self.changes.as_ref()?, compute_id_fingerprint(id));
+        let pages = pages.iter().take(log.get_page_count() as usize);
+        let entries = log.list_entries().chain(pages.flat_map(|page| &page.entries).copied());
+        entries
+            .filter(|it| it.first == fingerprint && it.is_change(VersionChange::AbsentDeletion))
+            .map(|it| it.deleted_in)
+            .min()
     }
 
     pub(super) fn log_write(&mut self, label: VersionLabel) {

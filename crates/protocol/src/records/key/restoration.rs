@@ -267,11 +267,6 @@ impl KeyRecord {
         UploadId { number: self.last_upload_number, ..id }.get_set() == id.get_set()
     }
 
-    /// Returns whether this record has had a version that is at least as late as `label`.
-    pub fn has_reached_date(&self, label: VersionLabel) -> bool {
-        self.removed_modified.max(self.current.map(|it| it.modified)) >= Some(label.modified)
-    }
-
     pub(super) fn find_null_label(&self) -> Option<VersionLabel> {
         self.current.filter(|it| it.is_null).or_else(|| self.history.as_ref()?.null_label)
     }

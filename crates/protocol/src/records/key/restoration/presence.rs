@@ -13,6 +13,11 @@ impl RetiredVersion {
         self.version.object.as_ref().map(|object| object.attributes.lock).unwrap_or_default()
     }
 
+    /// Returns whether the version has a lock, or may have had one in `generation` or later.
+    pub fn may_have_lock_since(&self, generation: SetGeneration) -> bool {
+        self.get_lock() != ObjectLock::default() || self.changes.lock_changed_in >= generation
+    }
+
     fn has_change(&self, changes: &ChangeLog, change: VersionChange) -> bool {
         changes.has_change(self.generation, self.version.label, change)
     }
@@ -67,14 +72,17 @@ impl KeyRecord {
         }
     }
 
-    /// Returns whether this record, which has no log, shows the upload of `retired` as open or aborted.
+    /// Returns whether this record, which has no log, shows the upload of `retired` as open or aborted,
+    /// or has given its number to another.
     fn has_missed_publication(&self, retired: &RetiredVersion) -> bool {
         let id = retired.version.label.upload;
         let is_multipart = retired.version.object.iter().any(|it| it.etag.part_count.is_some());
         let is_aborted = is_multipart
             && id.number > self.last_forgotten_number
             && !self.completions.has_upload(id);
-        self.changes.is_none() && (self.find_upload(id).is_some() || is_aborted)
+        let is_reissued =
+            self.current.is_some_and(|it| it.upload.number == id.number && it.upload != id);
+        self.changes.is_none() && (self.find_upload(id).is_some() || is_aborted || is_reissued)
     }
 
     /// `view` must have the register of the version, and `retired` the pages of the log.

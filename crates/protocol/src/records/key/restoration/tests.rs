@@ -345,10 +345,11 @@ fn suspended_namesake_supersedes_a_null_version_that_it_has_seen() {
 }
 
 #[test]
-fn record_of_an_earlier_history_has_not_reached_a_version_with_the_same_number() {
-    let (earlier, later) = (&mut KeyRecord::default(), &mut KeyRecord::default());
-    let deleted = put_object(earlier, create_policy(false, 1000));
-    delete_version(earlier, &deleted);
-    let versions = [deleted, put_object(later, create_policy(false, 5000))];
-    assert_eq!(versions.map(|it| earlier.has_reached_date(it.version.label)), [true, false]);
+fn record_without_a_new_generation_takes_a_version_whose_number_it_has_reissued() {
+    let retired = put_object(&mut KeyRecord::default(), create_policy(true, 1000));
+    let record = &mut KeyRecord::default();
+    let later = put_object(record, create_policy(true, 2000));
+    record.begin_restoration(&retired);
+    assert_eq!(restore_version(record, &retired), Missing);
+    assert_eq!(record.current, Some(later.version.label));
 }
