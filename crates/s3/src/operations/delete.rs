@@ -61,8 +61,21 @@ impl ObjectElement {
             key: key.to_owned(),
             version_id: version_id.map(str::to_owned),
             etag: etag.map(str::to_owned),
-            has_unsupported_condition: size.find_token()?.or(modified.find_token()?).is_some(),
+            has_unsupported_condition: size.find_text()?.or(modified.find_text()?).is_some(),
         })
+    }
+
+    /// Returns the key in `bucket` and its version, unless the entry must be refused.
+    fn parse_target(&self, bucket: &str) -> Result<(ObjectKey, Option<VersionId>)> {
+        check_key_length(&self.key)?;
+        let version = parse_version_id("VersionId", self.version_id.as_deref())?;
+        if self.key.is_empty() {
+            return Err(ErrorCode::InvalidArgument.with_message("Key must not be empty."));
+        }
+        if self.has_unsupported_condition {
+            return Err(S3Error::from_unsupported("A condition on Size or LastModifiedTime"));
+        }
+        Ok((ObjectKey::new(bucket, &self.key), version))
     }
 }
 
@@ -144,9 +157,7 @@ async fn check_signing_order(request: &Request, objects: &[ObjectElement]) -> Re
     let entries = BTreeSet::from_iter(objects.iter().map(|it| (&it.key, &it.version_id)));
     let digest = InvocationId::from_identity(&entries);
     let check_object = |index: usize| async move {
-        let key = ObjectKey::new(&request.target.bucket, &objects[index].key);
-        check_key_length(&key.key)?;
-        let version = parse_version_id("VersionId", objects[index].version_id.as_deref())?;
+        let (key, version) = objects[index].parse_target(&request.target.bucket)?;
         let version = authorize_deletion(request, &key, version).await?;
         let check =
             |record: &mut KeyRecord| record.check_bulk_deletion_order(times, version, digest);
@@ -223,15 +234,7 @@ async fn delete_listed_object(
     object: &ObjectElement,
     repetition_count: usize,
 ) -> Result<Deletion> {
-    check_key_length(&object.key)?;
-    let version = parse_version_id("VersionId", object.version_id.as_deref())?;
-    if object.key.is_empty() {
-        return Err(ErrorCode::InvalidArgument.with_message("Key must not be empty."));
-    }
-    if object.has_unsupported_condition {
-        return Err(S3Error::from_unsupported("A condition on Size or LastModifiedTime"));
-    }
-    let key = ObjectKey::new(&request.target.bucket, &object.key);
+    let (key, version) = object.parse_target(&request.target.bucket)?;
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
     let conditions = WriteConditions { if_match, request_times: Some(times), ..Default::default() };
     delete_key(request, &key, version, conditions, repetition_count).await
