@@ -163,8 +163,12 @@ impl Put {
             let VerifiedDigests { md5, checksum, .. } = body.finish().await?;
             return self.confirm_repeat(&self.summarize_body(md5, checksum)).await;
         };
+        let (upload, transfer_start) = (self.key.get_upload_ref(upload_id), Instant::now());
+        let part = self.key.set.write_only_part(upload, permit, body).await?;
+        if let Some(times) = &mut self.request.conditions.request_times {
+            times.exclude_transfer_time(transfer_start.elapsed());
+        }
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
-        let part = key.set.write_only_part(key.get_upload_ref(upload_id), permit, body).await?;
         let summary = self.summarize_body(part.info.md5, part.info.checksum.clone());
 
         let manifest = Manifest { key: key.name.clone(), upload_id, parts: vec![part.info] };
@@ -264,7 +268,9 @@ impl Put {
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
             if result == Err(KeyError::StaleRequest) && !request.can_resend_body {
                 body.wait_for_disconnect(DISCONNECT_TIMEOUT).await?;
-                request.conditions.set_delivery(Delivery::Confirmed);
+                let times = &mut request.conditions.request_times;
+                *times =
+                    times.map(|it| it.with_delivery(Delivery::Confirmed).with_waiting_since(None));
             } else if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
                 return result.map_err(convert_error);
             }

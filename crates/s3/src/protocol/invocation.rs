@@ -54,4 +54,5 @@ pub fn compute_request_times(request: &Request) -> RequestTimes {
     let has_stalled = request.has_stalled_body.load(Relaxed);
     RequestTimes::new(signed_at, arrived_at, compute_invocation(request, None).map(|it| it.id))
         .with_delivery(if has_stalled { Delivery::Stalled } else { Delivery::Normal })
+        .with_waiting_since(Some(request.arrival.into_std()))
 }

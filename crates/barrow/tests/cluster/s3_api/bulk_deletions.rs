@@ -3,13 +3,15 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use barrow_client::Method;
+use barrow_client::{Client, Method, Request};
 use barrow_testkit::wait_until;
+use tokio::time::sleep;
 
 use super::privileges::build_deletion;
 use super::repeats::RequestExt;
+use super::wire::{RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
-use crate::BUCKET;
+use crate::{BUCKET, repeat_until_conclusive, start_cluster, wait_for_answer};
 
 #[tokio::test]
 async fn empty_key_is_refused_and_adds_no_delete_marker() -> Result<()> {
@@ -141,23 +143,74 @@ async fn invalid_version_id_or_a_conditional_header_deletes_nothing() -> Result<
     Ok(())
 }
 
+/// Returns a DeleteObjects of the keys `000` to `639`, which deletes them in that order.
+fn build_long_deletion() -> Request {
+    let keys = Vec::from_iter((0..640).map(|index| format!("{index:03}")));
+    build_deletion(&Vec::from_iter(keys.iter().map(String::as_str)))
+}
+
+async fn wait_for_first_deletion(client: &Client) -> Result<()> {
+    wait_until("the first key is deleted", || async {
+        Ok(get_code(client.get_object(BUCKET, "000").await) == "NoSuchKey")
+    })
+    .await
+}
+
+/// Returns false if the key has been deleted already.
+async fn replace_last_key(client: &Client) -> Result<bool> {
+    let put = build_request(Method::PUT, "639").with_header("if-match", "*").with_body("later");
+    let result = wait_for_answer(async || client.send(&put).await).await?;
+    let is_replaced = result.is_ok();
+    assert!(is_replaced || get_code(result) == "NoSuchKey");
+    Ok(is_replaced)
+}
+
 #[tokio::test]
 async fn delayed_request_deletes_no_object_that_is_written_while_it_runs() -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[]).await?;
-    let keys = Vec::from_iter((0..640).map(|index| format!("{index:03}")));
-    let signed_at = SystemTime::now() - Duration::from_mins(1);
-    client.send(&build_request(Method::PUT, "000").with_signing_time(signed_at)).await?;
-    cluster.set_fault("all", "--latency 5ms").await?;
-    let deletion = build_deletion(&Vec::from_iter(keys.iter().map(String::as_str)));
-    let deletion = deletion.with_signing_time(signed_at);
-    let put_last_key = async {
-        wait_until("the first key is deleted", || async {
-            Ok(get_code(client.get_object(BUCKET, "000").await) == "NoSuchKey")
-        })
-        .await?;
-        anyhow::Ok(client.put_object(BUCKET, "639", "later").await?)
-    };
-    tokio::try_join!(async { Ok(client.send_once(&deletion).await?) }, put_last_key)?;
-    assert_eq!(client.get_object(BUCKET, "639").await?, "later");
-    Ok(())
+    repeat_until_conclusive("the last key is written before its deletion", async || {
+        let (cluster, client) = start_small_cluster(&[]).await?;
+        let signed_at = SystemTime::now() - Duration::from_mins(1);
+        for key in ["000", "639"] {
+            client.send(&build_request(Method::PUT, key).with_signing_time(signed_at)).await?;
+        }
+        cluster.set_fault("all", "--latency 5ms").await?;
+        let deletion = build_long_deletion().with_signing_time(signed_at);
+        let put_last_key = async {
+            wait_for_first_deletion(&client).await?;
+            replace_last_key(&client).await
+        };
+        let (_, is_replaced) =
+            tokio::try_join!(async { Ok(client.send_once(&deletion).await?) }, put_last_key)?;
+        assert!(!is_replaced || client.get_object(BUCKET, "639").await? == "later");
+        Ok(is_replaced)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn request_that_its_gateway_resumes_late_deletes_no_later_object() -> Result<()> {
+    const OVERDUE_AGE: Duration = Duration::from_secs(25);
+    repeat_until_conclusive("the gateway is paused before the last deletion", async || {
+        let (cluster, _) = start_cluster().await?;
+        let client = cluster.create_node_client(1);
+        for key in ["000", "639"] {
+            client.put_object(BUCKET, key, "earlier").await?;
+        }
+        cluster.set_fault("all", "--latency 5ms").await?;
+        let entries = (0..640).map(|index| format!("<Object><Key>{index:03}</Key></Object>"));
+        let body = format!("<Delete>{}</Delete>", String::from_iter(entries));
+        let headers = [("content-length", &*body.len().to_string())];
+        let request = sign_head(&cluster, "POST /masters?delete=", &headers)? + &body;
+        let mut connection = RawConnection::open(&cluster, &request).await?;
+        wait_for_first_deletion(&client).await?;
+        cluster.pause_node(0);
+        // The duration of the pause is the trigger.
+        sleep(OVERDUE_AGE).await;
+        let is_replaced = replace_last_key(&client).await?;
+        cluster.resume_node(0);
+        connection.expect_response("HTTP/1.1").await?;
+        assert!(!is_replaced || client.get_object(BUCKET, "639").await? == "later");
+        Ok(is_replaced)
+    })
+    .await
 }

@@ -3,8 +3,11 @@
 //! Such a request is *stale*, unless it has arrived promptly: concurrent writers also overtake each
 //! other. A client whose clock is behind sends stale requests too, but it receives the refusal and
 //! signs the change again. The key therefore remembers its refusals, and accepts that retry.
+//!
+//! A gateway that is paused or cut off can miss the close of a connection. Neither its prompt arrival
+//! nor a confirmation therefore excuses a request that is *overdue*: its client may have timed out.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use barrow_types::{Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +20,8 @@ use crate::records::invocations::{ANSWER_LIFETIME, InvocationId};
 pub const SIGNING_RESOLUTION: Duration = Duration::from_secs(1);
 /// A prompt request arrives within this distance of the middle of the second that it states.
 const MAX_PROMPT_DISTANCE: Duration = Duration::from_secs(1);
+/// Below the 30 s after which the first stock clients abandon a request.
+const OVERDUE_AGE: Duration = Duration::from_secs(25);
 /// The attempts that a proxy releases together arrive closer than this.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers [`SIGNING_RESOLUTION`], and the difference that two gateways' clocks can have unnoticed.
@@ -33,7 +38,7 @@ pub enum Delivery {
     Normal,
     /// The body has stalled for long enough that the client may have given up.
     Stalled,
-    /// The client is known to wait for the reply, so the request is not stale.
+    /// The client is known to wait for the reply, so the request is not stale until it is overdue.
     Confirmed,
 }
 
@@ -46,6 +51,9 @@ pub struct RequestTimes {
     invocation_id: Option<InvocationId>,
     #[serde(skip)]
     delivery: Delivery,
+    /// The start of the client's wait for the reply. With `None`, the request is never overdue.
+    #[serde(skip)]
+    waiting_since: Option<Instant>,
 }
 
 impl RequestTimes {
@@ -59,6 +67,7 @@ impl RequestTimes {
             arrived_at,
             invocation_id,
             delivery: Delivery::Normal,
+            waiting_since: None,
         }
     }
 
@@ -66,11 +75,34 @@ impl RequestTimes {
         Self { delivery, ..self }
     }
 
+    pub fn with_waiting_since(self, waiting_since: Option<Instant>) -> Self {
+        Self { waiting_since, ..self }
+    }
+
+    /// Makes the request overdue later by `duration`, in which its body was transferred.
+    pub fn exclude_transfer_time(&mut self, duration: Duration) {
+        self.waiting_since = self.waiting_since.map(|since| since + duration);
+    }
+
+    /// Returns `None` unless the request is overdue.
+    fn find_overdue_age(&self) -> Option<Duration> {
+        self.waiting_since.map(|since| since.elapsed()).filter(|&age| age >= OVERDUE_AGE)
+    }
+
+    /// Returns the times that a refusal stores. Those of an overdue request advance to just before
+    /// the refusal, so that another overdue attempt does not count as its retry.
+    fn compute_refusal_times(&self) -> Self {
+        let delay = self.find_overdue_age().map_or(0, |age| (age - SIGNING_RESOLUTION).as_secs());
+        let arrived_at = self.arrived_at.add_duration(Duration::from_secs(delay));
+        Self::new(Timestamp((self.signed_second + delay) * 1000), arrived_at, self.invocation_id)
+    }
+
     /// A prompt request is never stale.
     pub fn is_prompt(&self) -> bool {
         let signed_at = Timestamp(self.signed_second * 1000).add_duration(SIGNING_RESOLUTION / 2);
         self.delivery == Delivery::Normal
             && self.arrived_at.get_distance(signed_at) < MAX_PROMPT_DISTANCE
+            && self.find_overdue_age().is_none()
     }
 
     /// Returns whether the clock that signed `refused` can have signed this request after that reply.
@@ -118,10 +150,10 @@ impl SigningOrder {
             }
             return Ok(false);
         }
-        if request.delivery == Delivery::Confirmed || request.signed_second >= self.signed_second {
+        if request.delivery == Delivery::Confirmed && request.find_overdue_age().is_none() {
             return Ok(false);
         }
-        let (request, change_digest) = (request.with_delivery(Delivery::Normal), compute_digest());
+        let change_digest = compute_digest();
         let mut contradicted_count = 0;
         for earlier in self.refusals.iter().filter(|it| request.follows_refusal(&it.request)) {
             let has_same_id = request.invocation_id.is_some()
@@ -135,6 +167,10 @@ impl SigningOrder {
                 return Ok(true);
             }
         }
+        if request.signed_second >= self.signed_second {
+            return Ok(false);
+        }
+        let request = request.compute_refusal_times();
         let refusal = Refusal { request, change_digest, is_contradicted: false };
         if !self.refusals.contains(&refusal) {
             self.refusals.push(refusal);
@@ -174,10 +210,10 @@ impl KeyRecord {
         entries_digest: InvocationId,
     ) -> Result<bool, KeyError> {
         let result = self.check_deletion_order(request, version);
-        if result != Ok(false) {
-            self.extension.signing_order.check_request(request, &entries_digest)?;
+        if result == Ok(false) {
+            return result;
         }
-        result
+        result.and(self.extension.signing_order.check_request(request, &entries_digest))
     }
 
     /// Fails if `request`, whose client has left, could undo a later change of that client. Nobody
@@ -274,6 +310,39 @@ mod tests {
             assert!(!send_request(record, (0, 5_000), "delete", call));
             assert!(send_request(record, (8_000, 8_000), "delete", None));
             assert_eq!(send_request(record, (6_000, 11_000), "delete", call), expected);
+        }
+    }
+
+    fn create_times(signed_ms: u64, arrival_ms: u64) -> RequestTimes {
+        RequestTimes::new(Timestamp(START_MS + signed_ms), Timestamp(START_MS + arrival_ms), None)
+    }
+
+    #[test]
+    fn overdue_request_is_stale_unless_it_was_signed_after_a_refusal() {
+        for delivery in [Delivery::Normal, Delivery::Confirmed] {
+            let record = &mut KeyRecord::default();
+            assert!(send_request(record, (40_000, 40_000), "put", None));
+            for (time, expected) in [(0, false), (5_000, false), (35_000, true)] {
+                let request = create_times(time, time)
+                    .with_delivery(delivery)
+                    .with_waiting_since(Some(Instant::now() - OVERDUE_AGE));
+                assert_eq!(record.check_deletion_order(request, None).is_ok(), expected, "{time}");
+            }
+        }
+    }
+
+    #[test]
+    fn key_confirms_the_retry_of_a_bulk_deletion_that_is_no_longer_stale_for_it() {
+        let record = &mut KeyRecord::default();
+        assert!(send_request(record, (2_000, 2_000), "put", None));
+        for (time, entries, expected) in [
+            (0, "same", Err(KeyError::StaleRequest)),
+            (3_000, "other", Ok(false)),
+            (3_000, "same", Ok(true)),
+        ] {
+            let (request, digest) =
+                (create_times(time, time + 2_000), InvocationId::from_identity(&entries));
+            assert_eq!(record.check_bulk_deletion_order(request, None, digest), expected);
         }
     }
 
