@@ -1,7 +1,7 @@
 //! Arguments and results of the object operations.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use barrow_admission::TransferablePermit;
 use barrow_protocol::records::{Invocation, WriteConditions};
@@ -89,8 +89,10 @@ pub struct CompleteRequest {
     pub conditions: WriteConditions,
     /// Refuses an upload that is recorded as created by another access key than this one.
     pub required_creator: Option<String>,
-    /// Once it is cancelled, the request publishes only if its key has not changed since it was signed.
+    /// Once it is cancelled, the request publishes only if its key has not been written since it was signed.
     pub client_left: CancellationToken,
+    /// The object that the request has found current and signed earlier. It starts unset.
+    pub preceding_write: Arc<OnceLock<UploadId>>,
     /// If the conditions refuse one of its attempts, no other publishes.
     pub invocation: Option<Invocation>,
     /// The access key of the request. Nothing is published once it is revoked.
@@ -113,6 +115,7 @@ impl CompleteRequest {
             conditions: WriteConditions::default(),
             required_creator: None,
             client_left: CancellationToken::new(),
+            preceding_write: Arc::default(),
             invocation: None,
             signer: None,
             permit: None,

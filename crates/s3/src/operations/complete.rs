@@ -57,6 +57,7 @@ pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<R
         signer: Some(request.access_key.id.clone()),
         required_creator,
         client_left: request.client_left.clone(),
+        preceding_write: Default::default(),
         invocation: compute_invocation(&request, None).map(|it| it.with_detail(&upload_id)),
         min_part_size: request.service.config.min_part_size.as_u64(),
         parts,

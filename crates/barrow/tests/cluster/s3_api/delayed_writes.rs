@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use barrow_client::{Content, Method, PayloadMode, Request};
+use barrow_client::{Client, Content, Method, Part, PayloadMode, Request, Upload};
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
 use serde_json::json;
@@ -215,7 +215,10 @@ async fn delayed_change_of_a_bucket_undoes_no_later_one() -> Result<()> {
         client.delete_bucket(BUCKET).await?;
         age_seconds.update(|age| age + 10);
         let creation = sign_earlier(&build_request(Method::PUT, ""), age_seconds.get());
-        Ok(client.send_once(&creation).await?.status == 503)
+        let started_at = Instant::now();
+        let is_refused = client.send_once(&creation).await?.status == 503;
+        assert!(is_refused || started_at.elapsed() >= Duration::from_secs(2));
+        Ok(is_refused)
     })
     .await?;
     assert_eq!(get_code(client.list_objects(BUCKET, "").await), "NoSuchBucket");
@@ -239,47 +242,83 @@ async fn complete_that_a_condition_has_refused_is_not_published_by_another_attem
     Ok(())
 }
 
-async fn abandon_request(cluster: &Cluster, request: &str) -> Result<()> {
-    let connection = RawConnection::open(cluster, request).await?;
-    // An earlier close cancels the request before it is detached.
-    sleep(Duration::from_secs(1)).await;
-    drop(connection);
-    Ok(())
-}
-
-/// Sends `request`, closes its connection, and replaces `master`.
-async fn abandon_and_overwrite(cluster: &Cluster, request: &str) -> Result<()> {
-    abandon_request(cluster, request).await?;
-    Ok(cluster.create_node_client(0).put_object(BUCKET, "master", "later").await.map(drop)?)
-}
-
 #[tokio::test]
 async fn abandoned_copy_undoes_no_later_write() -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[]).await?;
-    client.put_object(BUCKET, "source", Content::new(1, 100 * KIB)).await?;
-    cluster.set_fault("all", "--straggle-rate 1 --straggle-delay 2500ms").await?;
-    let headers = [("x-amz-copy-source", "masters/source")];
-    abandon_and_overwrite(&cluster, &sign_head(&cluster, "PUT /masters/master", &headers)?).await?;
-    wait_for_line(&cluster, json!({"operation": "CopyObject"})).await?;
-    assert!(client.get_object(BUCKET, "master").await? == "later", "the copy is current");
-    Ok(())
+    repeat_until_conclusive("the copy reaches its publication after the later write", async || {
+        let (cluster, client) = start_small_cluster(&[]).await?;
+        client.put_object(BUCKET, "source", Content::new(1, 100 * KIB)).await?;
+        cluster.set_fault("all", "--straggle-rate 1 --straggle-delay 2500ms").await?;
+        let headers = [("x-amz-copy-source", "masters/source")];
+        let request = sign_head(&cluster, "PUT /masters/master", &headers)?;
+        let connection = RawConnection::open(&cluster, &request).await?;
+        // A close cancels the copy until it has read its source.
+        sleep(Duration::from_secs(1)).await;
+        drop(connection);
+        cluster.create_node_client(0).put_object(BUCKET, "master", "later").await?;
+        let line = wait_for_line(&cluster, json!({"operation": "CopyObject"})).await?;
+        assert!(client.get_object(BUCKET, "master").await? == "later", "the copy is current");
+        Ok(line["error"] == "ServiceUnavailable")
+    })
+    .await
+}
+
+/// Sends a Complete of `master`, and closes its connection once node 0 has read it.
+async fn abandon_complete(cluster: &Cluster, upload: &Upload, part: &Part) -> Result<()> {
+    let count_received_bytes = async || {
+        anyhow::Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_s3_received_bytes_total"))
+    };
+    let (line, document) =
+        (format!("POST /masters/master?uploadId={}", upload.id), format_part_list(&part.etag));
+    let expected_count = count_received_bytes().await? + document.len() as f64;
+    let head = sign_head(cluster, &line, &[("content-length", &document.len().to_string())])?;
+    let _connection = RawConnection::open(cluster, &(head + &document)).await?;
+    wait_until("the node has read the part list", || async {
+        Ok(count_received_bytes().await? >= expected_count)
+    })
+    .await
+}
+
+/// Starts the holders for which a Complete waits, and returns when it has ended.
+async fn finish_complete(cluster: &Cluster) -> Result<()> {
+    cluster.start_nodes(7..9).await?;
+    wait_for_line(cluster, json!({"operation": "CompleteMultipartUpload"})).await.map(drop)
 }
 
 #[tokio::test]
 async fn abandoned_complete_undoes_no_later_write() -> Result<()> {
     let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, 100 * KIB)).await?;
     let client = cluster.create_node_client(0);
-    abandon_and_overwrite(&cluster, &sign_complete(&cluster, &upload.id, &parts[0].etag)?).await?;
-    cluster.start_nodes(7..9).await?;
-    wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
+    abandon_complete(&cluster, &upload, &parts[0]).await?;
+    client.put_object(BUCKET, "master", "later").await?;
+    finish_complete(&cluster).await?;
     assert!(client.get_object(BUCKET, "master").await? == "later", "the upload is current");
     Ok(client.complete_upload(&upload, &parts).await.map(drop)?)
 }
 
-fn sign_complete(cluster: &Cluster, upload_id: &str, etag: &str) -> Result<String> {
-    let (line, document) =
-        (format!("POST /masters/master?uploadId={upload_id}"), format_part_list(etag));
-    Ok(sign_head(cluster, &line, &[("content-length", &document.len().to_string())])? + &document)
+async fn put_with_clock_ahead(client: &Client) -> Result<()> {
+    let put = build_request(Method::PUT, "master").with_body("earlier");
+    client.send(&put.with_signing_time(SystemTime::now() + Duration::from_mins(10))).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn abandoned_complete_replaces_a_write_that_precedes_its_upload() -> Result<()> {
+    const MIN_PROMPT_DELAY: Duration = Duration::from_millis(500);
+    repeat_until_conclusive("the Complete arrives promptly", async || {
+        let (cluster, client) = start_small_cluster(&[]).await?;
+        put_with_clock_ahead(&client).await?;
+        let upload = client.create_upload(BUCKET, "master").await?;
+        let part = client.upload_part(&upload, 1, "part").await?;
+        cluster.set_fault("all", "--latency 50ms").await?;
+        let started_at = Instant::now();
+        abandon_complete(&cluster, &upload, &part).await?;
+        let is_prompt = started_at.elapsed() < MIN_PROMPT_DELAY;
+        wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
+        let is_published = client.get_object(BUCKET, "master").await? == "part";
+        assert!(is_published || !is_prompt);
+        Ok(is_published)
+    })
+    .await
 }
 
 #[tokio::test]
@@ -287,11 +326,8 @@ fn sign_complete(cluster: &Cluster, upload_id: &str, etag: &str) -> Result<Strin
 async fn abandoned_complete_replaces_an_earlier_write_whose_clock_was_ahead() {
     let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, KIB)).await.unwrap();
     let client = cluster.create_node_client(0);
-    let put = build_request(Method::PUT, "master").with_body("earlier");
-    client.send(&put.with_signing_time(SystemTime::now() + Duration::from_mins(10))).await.unwrap();
-    let request = sign_complete(&cluster, &upload.id, &parts[0].etag).unwrap();
-    abandon_request(&cluster, &request).await.unwrap();
-    cluster.start_nodes(7..9).await.unwrap();
-    wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await.unwrap();
+    put_with_clock_ahead(&client).await.unwrap();
+    abandon_complete(&cluster, &upload, &parts[0]).await.unwrap();
+    finish_complete(&cluster).await.unwrap();
     assert!(client.get_object(BUCKET, "master").await.unwrap() != "earlier", "known issue");
 }

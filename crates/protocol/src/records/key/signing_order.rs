@@ -7,9 +7,10 @@
 //! A gateway that is paused or cut off can miss the close of a connection. Neither its prompt arrival
 //! nor a confirmation therefore excuses a request that is *overdue*: its client may have timed out.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use barrow_types::{Timestamp, VersionId};
+use barrow_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::{KeyError, KeyRecord};
@@ -227,6 +228,33 @@ impl KeyRecord {
         }
     }
 
+    /// Like [`Self::check_abandoned_request`], for a Complete of the upload `id`. It also passes while
+    /// the key's last write is known to precede `request`, whatever has happened to its tags or lock.
+    /// `preceding_write` keeps that knowledge between the swaps of one request.
+    pub fn check_abandoned_completion(
+        &self,
+        request: Option<RequestTimes>,
+        id: UploadId,
+        preceding_write: &OnceLock<UploadId>,
+    ) -> Result<(), KeyError> {
+        let result = self.check_abandoned_request(request);
+        // The deletion of a later version may have made this object current again.
+        let last_write =
+            self.object.as_ref().filter(|it| self.removed_modified < Some(it.modified));
+        let Some(object) = last_write else { return result };
+        if result.is_ok() {
+            _ = preceding_write.set(object.upload_id);
+        }
+        // A PutObject gets its number after it was sent, and a Complete is signed after it knows `id`.
+        let precedes_upload =
+            object.etag.part_count.is_none() && object.upload_id.number < id.number;
+        if precedes_upload || preceding_write.get() == Some(&object.upload_id) {
+            Ok(())
+        } else {
+            result
+        }
+    }
+
     /// Applies `change` unless `request` is stale. `description` must be equal in its retries.
     pub fn apply_in_order<T>(
         &mut self,
@@ -251,7 +279,10 @@ impl KeyRecord {
 
 #[cfg(test)]
 mod tests {
+    use barrow_types::{ETag, ObjectData};
+
     use super::*;
+    use crate::records::PublishedObject;
 
     const START_MS: u64 = 1_800_000_000_000;
 
@@ -327,6 +358,53 @@ mod tests {
                     .with_delivery(delivery)
                     .with_waiting_since(Some(Instant::now() - OVERDUE_AGE));
                 assert_eq!(record.check_deletion_order(request, None).is_ok(), expected, "{time}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn request_that_is_resumed_within_seconds_undoes_no_later_write() {
+        let record = &mut KeyRecord::default();
+        assert!(send_request(record, (6_000, 6_000), "put", None));
+        let arrival = Instant::now() - Duration::from_secs(6);
+        let request = create_times(0, 0).with_waiting_since(Some(arrival));
+        assert!(record.check_deletion_order(request, None).is_err(), "known issue");
+    }
+
+    #[test]
+    fn abandoned_completion_passes_only_above_a_preceding_write() {
+        let create_id = |number| UploadId { number, nonce: 0 };
+        let write_object = |record: &mut KeyRecord, number, part_count| {
+            let (etag, modified) = (ETag { md5: [0; 16], part_count }, Timestamp(0));
+            let summary =
+                PublishedObject { size: 0, etag, checksum: None, modified, version: None };
+            let data = ObjectData::Inline(Default::default());
+            let object = summary.into_info(create_id(number), Default::default(), data);
+            record.add_object(object, modified, &Default::default()).unwrap();
+        };
+        for (number, part_count, signed_ms, expected) in [
+            (6, Some(1), 0, true),
+            (6, None, 1_000, false),
+            (4, None, 9_000, true),
+            (4, Some(1), 9_000, false),
+        ] {
+            let (record, preceding_write) = (&mut KeyRecord::default(), OnceLock::new());
+            let can_publish = |record: &KeyRecord| {
+                let request = Some(create_times(1_000, 1_000));
+                record.check_abandoned_completion(request, create_id(5), &preceding_write).is_ok()
+            };
+            write_object(record, number, part_count);
+            for (time, change) in [(signed_ms, "put"), (10_000, "tag")] {
+                assert!(send_request(record, (time, time), change, None));
+                assert_eq!(can_publish(record), expected, "{number} {part_count:?} {change}");
+            }
+            let first_object = record.object.clone();
+            write_object(record, 7, None);
+            assert!(!can_publish(record));
+            for object in [first_object, None] {
+                record.object = object;
+                assert!(!can_publish(record));
             }
         }
     }
