@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Part, PayloadMode, Request, Upload};
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::{Cluster, Disk, wait_until};
 use futures::future::try_join_all;
 use serde_json::json;
 use tokio::time::sleep;
@@ -252,7 +252,16 @@ async fn abandoned_copy_undoes_no_later_write() -> Result<()> {
         let request = sign_head(&cluster, "PUT /masters/master", &headers)?;
         let connection = RawConnection::open(&cluster, &request).await?;
         // A close cancels the copy until it has read its source.
-        sleep(Duration::from_secs(1)).await;
+        wait_until("the copy writes its shards", || async {
+            let is_writing = |disk: &&Disk| {
+                disk.list_files()
+                    .iter()
+                    .any(|it| it.0.parent().is_some_and(|it| it.ends_with("tmp")))
+            };
+            let writing_count = cluster.list_disks().into_iter().filter(is_writing).count();
+            Ok(writing_count >= 9 || cluster.find_files("shard").len() > 12)
+        })
+        .await?;
         drop(connection);
         cluster.create_node_client(0).put_object(BUCKET, "master", "later").await?;
         let line = wait_for_line(&cluster, json!({"operation": "CopyObject"})).await?;
