@@ -164,6 +164,25 @@ async fn replaced_body_is_refused_after_eight_disks_have_lost_its_replacement() 
     complete_listed_part(&cluster, &upload).await
 }
 
+#[tokio::test]
+async fn backfill_restores_markers_so_that_losses_in_sequence_keep_the_replacement() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    let (upload, markers) = upload_two_bodies(&cluster, &client).await?;
+    let replacement = get_listed_part(&client, &upload).await?;
+    let mut shards = cluster.find_files("shard");
+    shards.retain(|path| path.to_string_lossy().contains(replacement.etag.trim_matches('"')));
+    // The disks keep running, so no catch-up copies a marker.
+    for disks in [0..4, 4..8, 8..12] {
+        markers[disks.clone()].iter().chain(&shards[disks]).try_for_each(fs::remove_file)?;
+        for (description, paths) in [("12 shards exist", &shards), ("12 markers exist", &markers)] {
+            wait_until(description, || async { Ok(paths.iter().all(|it| it.exists())) }).await?;
+        }
+        cluster.wait_until_healthy().await?;
+    }
+    client.complete_upload(&upload, &[replacement]).await?;
+    Ok(client.verify_object(BUCKET, "master", Content::new(2, PART_SIZE)).await?)
+}
+
 async fn send_signed_at(
     client: &Client,
     upload: &Upload,

@@ -1,4 +1,5 @@
-//! Watches the parts of open uploads, reports them to status, and returns them to 12 shards.
+//! Watches the parts of open uploads, reports them to status, and returns them to 12 shards and
+//! markers.
 //!
 //! No gateway sees all parts of an upload, so the coordinator of each set does the work.
 //! It asks the members which uploads have changed (`changes`), takes the inventories of those, and
@@ -15,7 +16,7 @@ use std::time::Duration;
 use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::KeyRecord;
-use barrow_protocol::versions::ResolvedPart;
+use barrow_protocol::versions::{MissingMarkers, ResolvedPart};
 use barrow_set_client::ResolvedParts;
 use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
 use futures::{StreamExt, stream};
@@ -113,6 +114,7 @@ impl MaintainedReplica {
     }
 
     /// Takes the inventories of `upload`, records them, and returns the respondents and the parts.
+    /// It first copies the markers that holders lack, so that no rebuilt shard counts without one.
     pub(crate) async fn examine_upload(
         &self,
         upload: UploadRef,
@@ -121,14 +123,25 @@ impl MaintainedReplica {
         // The name is only a label. An unreadable record must not hide the upload.
         let record = self.read_local_record(upload.register).await.unwrap_or_default();
         // A PutObject has acknowledged nothing while its upload is open.
-        let mut result = match record.find_upload(upload.id) {
-            Some(open) if open.get_settings().is_none() => Ok((MemberSet::ALL, Vec::new())),
+        let result = match record.find_upload(upload.id) {
+            Some(open) if open.get_settings().is_none() => {
+                Ok((MemberSet::ALL, Vec::new(), MissingMarkers::new()))
+            }
             _ => self.read_parts(upload).await,
+        };
+        let (mut result, mut missing_markers) = match result {
+            Ok((respondents, parts, missing)) => (Ok((respondents, parts)), missing),
+            Err(error) => (Err(error), MissingMarkers::new()),
         };
         let lacks_shard = result.as_ref().is_ok_and(|(respondents, parts)| {
             parts.iter().any(|part| !part.select_missing(*respondents).is_empty())
         });
-        let has_ended = lacks_shard && self.has_upload_ended(upload).await;
+        let lacks_marker = !missing_markers.is_empty();
+        let has_ended = (lacks_shard || lacks_marker) && self.has_upload_ended(upload).await;
+        if lacks_marker && !has_ended {
+            let marked = self.set.copy_markers(upload, &missing_markers).await;
+            missing_markers.values_mut().for_each(|(_, members)| *members = *members - marked);
+        }
         let mut tracker = self.backfill.tracker.lock();
         match &mut result {
             // The members are deleting its garbage, which is no loss. The next poll removes it.
@@ -141,6 +154,7 @@ impl MaintainedReplica {
                 record.get_key(),
                 *respondents,
                 parts,
+                &missing_markers,
                 self.environment.get_timestamp(),
             ),
             Err(_) => {}
@@ -158,12 +172,12 @@ impl MaintainedReplica {
     async fn read_parts(
         &self,
         upload: UploadRef,
-    ) -> Result<(MemberSet, Vec<ResolvedPart>), StoreError> {
+    ) -> Result<(MemberSet, Vec<ResolvedPart>, MissingMarkers), StoreError> {
         let mut resolved = self.set.resolve_parts(upload).await?;
         resolved.remove_abandoned_parts();
-        let ResolvedParts { respondents, mut parts, undecided, .. } = resolved;
+        let ResolvedParts { respondents, mut parts, undecided, missing_markers, .. } = resolved;
         // These may have been acknowledged.
         parts.extend(undecided);
-        Ok((respondents.get_members(), parts.into_values().collect()))
+        Ok((respondents.get_members(), parts.into_values().collect(), missing_markers))
     }
 }

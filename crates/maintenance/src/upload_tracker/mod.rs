@@ -16,7 +16,7 @@ use std::time::Duration;
 use barrow_disk::registers::Digests;
 use barrow_protocol::messages::{ChangeCursor, ChangedUploads};
 use barrow_protocol::reports::LATE_THRESHOLD;
-use barrow_protocol::versions::ResolvedPart;
+use barrow_protocol::versions::{MissingMarkers, ResolvedPart};
 use barrow_types::{
     Md5Digest, MemberIndex, MemberSet, ObjectKey, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
     Timestamp, UploadRef, WRITE_QUORUM,
@@ -36,6 +36,7 @@ const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(4);
 const MAX_EXAMINATION_DELAY: Duration = Duration::from_mins(10);
 const MAX_REBUILD_DELAY: Duration = Duration::from_mins(1);
+const MARKER_RETRY_DELAY: Duration = Duration::from_secs(15);
 /// After this many rounds without progress, status names the upload and the error.
 const REPORTED_FAILURE_COUNT: u32 = 2;
 
@@ -72,6 +73,8 @@ struct Part {
     holders: MemberSet,
     pending: MemberSet,
     corrupt: MemberSet,
+    /// Holders to which the winner's marker could not be copied.
+    unmarked: MemberSet,
     /// Members that together have under 8 intact blocks of some stripe.
     insufficient_sources: MemberSet,
     /// Until then, its missing shards are work in progress.
@@ -321,6 +324,7 @@ impl Tracker {
         key: &ObjectKey,
         respondents: MemberSet,
         parts: &[ResolvedPart],
+        missing_markers: &MissingMarkers,
         timestamp: Timestamp,
     ) {
         let Some(entry) = self.entries.get_mut(&upload) else { return };
@@ -340,6 +344,7 @@ impl Tracker {
         let is_overlapping = entry.recorded_at.replace(Instant::now()) > Some(started_at);
         let track_part = |&ResolvedPart { ref info, holders, pending, corrupt }| {
             let attempt = (info.number, info.version);
+            let unmarked = missing_markers.get(&info.number).map_or(MemberSet::EMPTY, |it| it.1);
             let index = entry.parts.binary_search_by_key(&attempt, |part| part.attempt);
             if let Ok(index) = index {
                 let known = &entry.parts[index];
@@ -349,6 +354,7 @@ impl Tracker {
                     holders: holders | (known.holders & retained),
                     pending: pending | (known.pending & retained),
                     corrupt: corrupt | (known.corrupt & retained),
+                    unmarked: unmarked | (known.unmarked & retained),
                     overdue_at: if has_lost_shard { started_at } else { known.overdue_at },
                     is_committing: started_at < known.arrival.present_at + MIN_RETRY_DELAY,
                     ..*known
@@ -374,6 +380,7 @@ impl Tracker {
                 holders,
                 pending,
                 corrupt,
+                unmarked,
                 insufficient_sources: MemberSet::EMPTY,
                 overdue_at: stored_at.map_or(started_at, |time| time + LATE_THRESHOLD),
                 is_committing: true,
@@ -395,6 +402,9 @@ impl Tracker {
         };
         if entry.changed_since.is_some() || entry.parts.iter().any(is_unsettled) {
             entry.schedule_examination(started_at + MIN_RETRY_DELAY);
+        }
+        if entry.parts.iter().any(|part| !part.unmarked.is_empty()) {
+            entry.schedule_examination(started_at + MARKER_RETRY_DELAY);
         }
         if parts.iter().all(|part| (respondents - part.holders).is_empty()) {
             (entry.rebuild_due_at, entry.failure_count, entry.repair_error) = (None, 0, None);

@@ -31,6 +31,13 @@ pub struct UploadRedundancy {
 }
 
 impl Part {
+    /// Omits the holders whose marker is overdue, but only down to 9: their shards are readable.
+    fn count_holders(&self, members: MemberSet, now: Instant) -> usize {
+        let holders = self.holders & members;
+        let marked = if now < self.overdue_at { holders } else { holders - self.unmarked };
+        holders.len().min(marked.len().max(WRITE_QUORUM))
+    }
+
     pub(super) fn may_precede(&self, barrier: Instant) -> bool {
         self.unneeded_at.is_none_or(|time| time < barrier)
     }
@@ -74,8 +81,9 @@ impl Tracker {
                 barrier.is_some_and(|time| part.may_precede(time)) || !is_in_progress(part)
             });
             let trusted = examined - suspects.select_members(*upload);
-            let live_holders = (parts.clone().map(|part| (part.holders & trusted).len()).min())
-                .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
+            let live_holders =
+                (parts.clone().map(|part| part.count_holders(trusted, now)).min())
+                    .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
             let is_repairable = entry.parts.iter().any(|part| {
                 (part.get_sources() & live).len() >= READ_QUORUM
                     && !(examined - part.holders - part.pending).is_empty()

@@ -9,7 +9,7 @@ use barrow_types::{
 };
 use tokio::time::{Instant, advance};
 
-use super::{Examination, Poll, Tracker};
+use super::{Examination, MARKER_RETRY_DELAY, Poll, Tracker};
 use crate::suspects::Suspects;
 
 const UPLOAD: UploadRef =
@@ -51,6 +51,17 @@ fn finish_examination(
     holder_counts: &[usize],
     writers: MemberSet,
 ) {
+    record_examination(tracker, examination, holder_counts, writers, MemberSet::EMPTY);
+}
+
+/// Like [`finish_examination`], but no marker could be copied to the members in `unmarked`.
+fn record_examination(
+    tracker: &mut Tracker,
+    examination: Examination,
+    holder_counts: &[usize],
+    writers: MemberSet,
+    unmarked: MemberSet,
+) {
     let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
     let create_part = |(number, &holder_count): (PartNumber, &usize)| ResolvedPart {
         info: PartInfo { number, version, size: 1, md5: [0; 16], checksum: None, modified },
@@ -64,6 +75,7 @@ fn finish_examination(
         &ObjectKey::default(),
         MemberSet::ALL,
         &parts,
+        &parts.iter().map(|part| (part.info.number, (part.info.clone(), unmarked))).collect(),
         Timestamp(600_000),
     );
     tracker.end_examination(examination);
@@ -108,6 +120,20 @@ async fn idle_upload_is_examined_again_only_after_a_restart() {
     examine_upload(&mut tracker, &[11]);
     assert_eq!(get_counts(&tracker), (11, 0));
     assert_eq!(tracker.list_rebuilds(MemberSet::ALL), [UPLOAD]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_marker_copy_lowers_the_holder_count_and_is_retried() {
+    let mut tracker = create_tracker();
+    advance(LATE_THRESHOLD).await;
+    for (unmarked_count, expected_count) in [(2, 10), (7, 9), (0, 12)] {
+        let examination = tracker.start_examination(UPLOAD);
+        let unmarked = (0..unmarked_count).collect();
+        record_examination(&mut tracker, examination, &[12], MemberSet::EMPTY, unmarked);
+        assert_eq!(get_counts(&tracker), (expected_count, 0));
+        advance(MARKER_RETRY_DELAY).await;
+        assert_eq!(tracker.list_due_uploads(Instant::now()).is_empty(), unmarked_count == 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

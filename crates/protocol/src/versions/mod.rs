@@ -11,7 +11,8 @@
 //!
 //! Catch-up also stores markers, which keep a winner from looking absent after members lose their
 //! state one after another. Only winners get those: otherwise catch-up could multiply a single
-//! commit until it hid an acknowledged attempt.
+//! commit until it hid an acknowledged attempt. Backfill copies the markers of winners to their
+//! holders, because a member can also miss or lose files without a restart.
 //!
 //! Catch-up stores a *refusal* of each attempt above the winner. A marker follows 9 commits, so
 //! 5 members always keep some file of its attempt. Fewer prove more than 4 losses at a time. The
@@ -80,6 +81,9 @@ impl ResolvedPart {
     }
 }
 
+/// For each part whose winner has a marker, that marker and the holders that lack it.
+pub type MissingMarkers = BTreeMap<PartNumber, (PartInfo, MemberSet)>;
+
 /// A part number that is in neither `winners` nor `undecided` has no acknowledged attempt.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Resolution {
@@ -90,6 +94,7 @@ pub struct Resolution {
     /// Winners with under 5 markers. A reader stores those before it answers, so that no later
     /// reader sees the previous body again.
     pub unsettled: Vec<PartInfo>,
+    pub missing_markers: MissingMarkers,
     /// Parts that cannot be read, whatever the silent members have.
     pub unreadable: BTreeSet<PartNumber>,
     /// Parts without 8 known shards, of which provably no attempt was acknowledged.
@@ -328,6 +333,11 @@ pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution
             resolution.winners.insert(number, readable.to_resolved_part());
             if winner.is_unsettled() {
                 resolution.unsettled.push(winner.info.clone());
+            }
+            // An attempt that needs markers wins only if a member has one.
+            let unmarked = readable.holders - winner.markers;
+            if needs_markers(winner.info.version) && !unmarked.is_empty() {
+                resolution.missing_markers.insert(number, (winner.info.clone(), unmarked));
             }
             lacks_shards(readable)
         } else {

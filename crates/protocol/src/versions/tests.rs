@@ -123,6 +123,27 @@ fn replacement_wins_by_its_markers_or_with_one_marker_and_eight_shards() {
 }
 
 #[test]
+fn only_an_existing_marker_of_a_decided_winner_is_reported_as_missing() {
+    for (marker_count, shard_count, respondent_count, expected) in [
+        (0, 12, 12, None),
+        (0, 12, 8, None),
+        (4, 7, 12, None),
+        (4, 7, 11, None),
+        (9, 9, 12, None),
+        (9, 12, 12, Some(9..12)),
+        (5, 12, 10, Some(5..10)),
+    ] {
+        let mut set = Set::default();
+        set.commit_attempt(FIRST_COUNTER, b'a', 0..12);
+        set.commit_replacement(0, b'b', 0, 0..marker_count);
+        set.0[shard_count..].iter_mut().for_each(|inventory| inventory.committed.truncate(1));
+        let mut resolution = resolve_versions(&set.list_inventories(0..respondent_count));
+        let expected = expected.map(|members| (create_replacement(0, b'b', 0), members.collect()));
+        assert_eq!(resolution.missing_markers.remove(&1), expected);
+    }
+}
+
+#[test]
 fn unsettled_retry_with_few_shards_leaves_its_readable_equal_decided() {
     let mut set = Set::default();
     set.commit_attempt(FIRST_COUNTER, b'a', 0..12);

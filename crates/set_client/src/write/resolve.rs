@@ -11,7 +11,7 @@ use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record, ShardTarget};
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{
-    PartListing, Resolution, ResolvedPart, find_highest_other, resolve_versions,
+    MissingMarkers, PartListing, Resolution, ResolvedPart, find_highest_other, resolve_versions,
 };
 use barrow_types::{
     Holders, MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
@@ -39,6 +39,7 @@ pub struct ResolvedParts {
     pub parts: BTreeMap<PartNumber, ResolvedPart>,
     /// For each other part, the attempt that may or may not have won.
     pub undecided: BTreeMap<PartNumber, ResolvedPart>,
+    pub missing_markers: MissingMarkers,
     abandoned: BTreeSet<PartNumber>,
     set: SetId,
 }
@@ -113,9 +114,18 @@ impl SetClient {
                 self.resolve_inventories(upload, Durable, Some(&first)).await?;
             resolution.undecided.retain(|&number, _| first.find_attempt(number).is_some());
         }
-        let Resolution { winners: parts, undecided, unreadable, abandoned, .. } = resolution;
+        let Resolution {
+            winners: parts, undecided, unreadable, abandoned, missing_markers, ..
+        } = resolution;
         let absent = &abandoned & &unreadable;
-        let mut resolved = ResolvedParts { respondents, parts, undecided, abandoned, set: self.id };
+        let mut resolved = ResolvedParts {
+            respondents,
+            parts,
+            undecided,
+            missing_markers,
+            abandoned,
+            set: self.id,
+        };
         resolved.remove_parts(&absent);
         Ok(resolved)
     }
