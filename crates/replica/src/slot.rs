@@ -406,6 +406,7 @@ async fn keep_caught_up(replica: Arc<Replica>) {
 
 async fn catch_up(replica: &Replica) -> Result<(), String> {
     replica.catch_up_disk().await.map_err(|error| error.to_string())?;
+    replica.disk.set_initial_version(replica.set.get_versions().get_cluster_version());
     replica.disk.write_label().await.map_err(|error| error.to_string())?;
     replica.repair_listener.request_inventory();
     Ok(())

@@ -15,6 +15,7 @@ use std::time::Duration;
 use barrow_runtime::Environment;
 use barrow_types::Incarnation;
 use barrow_types::encoding::Versioned;
+use barrow_types::version::ClusterVersion;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -179,11 +180,19 @@ impl Disk {
         self.0.closed.cancelled().await;
     }
 
+    /// Sets the version that [`Self::write_label`] stores. It can have risen since the opening.
+    pub fn set_initial_version(&self, cluster_version: ClusterVersion) {
+        if !self.is_labelled() {
+            self.0.stored_label.lock().cluster_version = cluster_version;
+        }
+    }
+
     /// Ends the blank phase of a disk whose registers have caught up.
     pub async fn write_label(&self) -> DiskResult<()> {
         if !self.is_labelled() {
-            self.run_job(IoClass::Metadata, |disk, file_system| {
-                disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)?;
+            let label = self.0.stored_label.lock().clone();
+            self.run_job(IoClass::Metadata, move |disk, file_system| {
+                disk.write_root_record(file_system, LABEL_FILE, &label)?;
                 opening::supersede_orphans(file_system)
             })
             .await?;

@@ -79,7 +79,7 @@ impl SetClient {
         self.get_versions().get_write_version()
     }
 
-    pub(crate) fn get_versions(&self) -> NodeVersions {
+    pub fn get_versions(&self) -> NodeVersions {
         self.nodes.transport.get_versions()
     }
 

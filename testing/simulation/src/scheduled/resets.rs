@@ -99,6 +99,17 @@ fn salvage_closes_the_gap_after_an_interrupted_reset() -> Result<()> {
 
 #[test]
 fn salvage_closes_the_gaps_after_the_loss_of_a_pending_successor() -> Result<()> {
+    check_loss_of_pending_successor(4)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a gap is open after the salvage")]
+fn salvage_closes_the_gaps_with_three_survivors_of_a_pending_successor() {
+    check_loss_of_pending_successor(3).expect("known issue");
+}
+
+/// Stops a reset while it stores its gap, and replaces all but `survivor_count` drives again.
+fn check_loss_of_pending_successor(survivor_count: usize) -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let world = workload.world;
         let old_drives = copy_first_drives(world).await;
@@ -118,7 +129,7 @@ fn salvage_closes_the_gaps_after_the_loss_of_a_pending_successor() -> Result<()>
         });
         interruption.run_until_cancelled(reset_first_set(world, NodeId(0))).await;
         sleep(SETTLING_TIME).await;
-        replace_first_drives(world, READ_QUORUM).await;
+        replace_first_drives(world, SET_SIZE - survivor_count).await;
         check_reset_opens_gap(world, NodeId(0)).await?;
         check_salvage_closes_gaps(world, &old_drives, 2).await
     })

@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_types::version::OLDEST_VERSION;
 use barrow_types::{NodeId, SetId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{ONE_SET, run_test_with_parameters};
+use super::{ONE_SET, drop_calls, run_test_with_parameters};
 use crate::operations::membership::{check_membership, upgrade_nodes};
 use crate::wait::wait_until;
 use crate::world::{Parameters, Snapshot, World};
@@ -99,5 +99,31 @@ fn node_with_only_a_blank_disk_learns_the_version_once_its_peers_return() -> Res
         sleep(Duration::from_secs(10)).await;
         assert_eq!(get_version(), 3);
         Ok(())
+    })
+}
+
+#[test]
+fn first_label_has_a_version_that_has_risen_during_the_catch_up() -> Result<()> {
+    let change_parameters = |parameters: &mut Parameters| parameters.has_old_programs = true;
+    run_test_with_parameters(1, ONE_SET, change_parameters, async |workload| {
+        let world = workload.world;
+        let (node, drive) = (world.sets[0].get_node(0), &world.sets[0].drives[0]);
+        let rule = drop_calls(world, move |sender, call| sender == node && call.address.is_some());
+        drive.lose_state(Snapshot::new_empty());
+        world.old_programs.borrow_mut().remove(&node);
+        world.restart_node(node);
+        upgrade_nodes(world, Duration::from_secs(10)).await?;
+        wait_until("the version rises", async || Ok(check_membership(world))).await?;
+        world.network.rules.remove_rule(rule);
+        let wait_for_label = async {
+            while !drive.has_file("label") {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        timeout(FAULT_DURATION, wait_for_label).await?;
+        world.nodes.iter().for_each(|&node| world.kill_node(node));
+        world.start_node(node);
+        sleep(Duration::from_secs(10)).await;
+        check_membership(world)
     })
 }
