@@ -35,13 +35,15 @@ once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still
 | 748627b | 3,000 | 500581 | The reset [skipped its only survivor](bugs/reset_skips_survivor_with_io_error.md) after a transient I/O error. Fixed |
 | 748627b | 4,000 | 601821 | A reset [used one node's clock](bugs/reset_uses_one_clock.md). Fixed |
 | 4ec0ad1 | 3,000 | None | |
-| Uncommitted work on 477330d | 180 | 771059 | A gap began at an abandoned generation, and stayed open after the salvage. The cause is unknown |
+| Uncommitted work on 477330d | 180 | 771059 | A gap began at an abandoned generation, and stayed open after the salvage. The cause is unknown; [another cause](bugs/gap_begins_at_abandoned_successor.md) is fixed for 4 or more survivors |
 | a927972 | 3,000 | 620344, 621675 | An upgrade [raised the counted time](bugs/upgrade_under_wrong_clocks_raises_counted_time.md). Undone in 391c393 |
-| | | 620395 | A power failure [separates a survivor's database from its label](bugs/interrupted_retirement_hides_database.md). Open |
+| | | 620395 | A power failure [separates a survivor's database from its label](bugs/interrupted_retirement_hides_database.md). Fixed |
 | | | 620529, 621087, 621320, 621377 | A full set [refuses a rule's delete marker](bugs/full_set_never_expires_versions.md). Undone for rules |
 | | | 622092, 622094, 622327 | The same message as 620529; their logs were not read |
+| defff8e | 6,000 | 804668 | As 620395. Fixed |
+| defff8e with the fix of 620395 | 200 | 910153 | A disk's [first label had an outdated version](bugs/first_label_has_outdated_version.md). Fixed |
 
 ## Reviews of changed tests
 
-The [third review](testers/changed-tests-review-3.md) covers the changes up to bd0fb9e. One of its findings is open: in a run with an upgrade,
-the simulation permits dates that are 5 s ahead also after the upgrade. The cluster test of a [revocation on a full set](bugs/full_set_refuses_revocation.md) no longer fails without its fix.
+The [third review](testers/changed-tests-review-3.md) covers the changes up to bd0fb9e. As it asks, the simulation no longer permits dates that are 5 s ahead
+for writes that begin after an upgrade, except for what remains of a predecessor's lead. The cluster test of a [revocation on a full set](bugs/full_set_refuses_revocation.md) no longer fails without its fix.
