@@ -315,6 +315,37 @@ async fn second_salvage_removes_a_salvaged_version_whose_deletion_the_survivors_
 }
 
 #[tokio::test]
+async fn salvage_keeps_later_changes_after_the_survivors_are_erased() -> Result<()> {
+    let build_tagging =
+        |method| Request::for_object(method, BUCKET, "tagged").with_query("tagging", "");
+    let (cluster, client) = &start_cluster().await?;
+    client.create_bucket("versioned").await?;
+    client.set_versioning("versioned", "Enabled").await?;
+    for key in ["rewritten", "tagged"] {
+        client.put_object(BUCKET, key, "content").await?;
+    }
+    let kept_id = client.put_version("versioned", "master", "kept").await?;
+    let deleted_id = client.put_version("versioned", "master", "deleted").await?;
+    let client = &stop_survivors(cluster).await?;
+    client.delete_object(BUCKET, "rewritten").await?;
+    client.delete_version("versioned", "master", &deleted_id).await?;
+    let old_disks = &replace_other_disks_and_reset(cluster).await?;
+    client.put_object(BUCKET, "rewritten", "later").await?;
+    let later_id = client.put_version("versioned", "master", "later").await?;
+    client.send(&build_tagging(Method::PUT).with_body(TAGS)).await?;
+    erase_survivors(cluster).await?;
+
+    check_salvage(cluster, old_disks, "--yes", (0, "")).await?;
+    assert_eq!(client.get_object(BUCKET, "rewritten").await?, "later");
+    let ids = client.list_versions("versioned", 10).await?.into_iter().map(|it| it.version_id);
+    // It is a known issue that `deleted_id` stays.
+    assert_eq!(Vec::from_iter(ids.filter(|id| *id != deleted_id)), [later_id, kept_id]);
+    let tags = client.send(&build_tagging(Method::GET)).await?.get_text();
+    assert!(tags.contains("later"), "{tags}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn disks_of_an_earlier_generation_remove_no_later_version() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     client.put_object(BUCKET, "master", "deleted").await?;

@@ -184,6 +184,16 @@ fn get_large_content() -> Content {
     Content::new(1, 64 << 20)
 }
 
+/// Leaves the first set no space for [`get_large_content`].
+async fn limit_home_capacity(cluster: &Cluster) -> Result<()> {
+    cluster.set_fault("all", "--capacity 8MiB").await?;
+    let is_small = |status: &serde_json::Value| {
+        (0..12)
+            .all(|index| status["nodes"][index / 3]["disks"][index % 3]["total_bytes"] == 8 << 20)
+    };
+    wait_for_status(cluster, "the capacity applies", is_small).await
+}
+
 /// Returns once the merge of a key has failed because a version does not fit into its home. Also
 /// returns an upload that was open on the added set.
 async fn fail_merge_for_lack_of_space() -> Result<(Cluster, Client, String, Upload)> {
@@ -193,12 +203,7 @@ async fn fail_merge_for_lack_of_space() -> Result<(Cluster, Client, String, Uplo
         Ok(client.put_object(BUCKET, key, get_large_content()).await.map(drop)?)
     })
     .await?;
-    cluster.set_fault("all", "--capacity 8MiB").await?;
-    let is_small = |status: &serde_json::Value| {
-        (0..12)
-            .all(|index| status["nodes"][index / 3]["disks"][index % 3]["total_bytes"] == 8 << 20)
-    };
-    wait_for_status(&cluster, "the capacity applies", is_small).await?;
+    limit_home_capacity(&cluster).await?;
     cluster.start_nodes(4..8).await?;
     wait_for_status(&cluster, "both sets serve", |status| {
         (0..2).all(|set| status["sets"][set]["is_reset_pending"] == false)
@@ -298,15 +303,35 @@ async fn merge_that_fails_after_its_first_step_is_repeated() -> Result<()> {
     Ok(client.verify_version(BUCKET, key, &ids[1], get_content()).await?)
 }
 
-#[tokio::test]
-async fn unreadable_overlooked_version_stops_no_older_one() -> Result<()> {
-    let (cluster, client, key) = &overwrite_key_of_overlooked_set(async |client, key| {
+/// Like [`overwrite_key_of_overlooked_set`], for a key with `content` above an inline version.
+async fn overwrite_two_versions(content: Content) -> Result<(Cluster, Client, String)> {
+    overwrite_key_of_overlooked_set(async |client, key| {
         client.put_object(BUCKET, key, "inline").await?;
         client.set_versioning(BUCKET, "Enabled").await?;
-        Ok(client.put_version(BUCKET, key, get_content()).await.map(drop)?)
+        Ok(client.put_version(BUCKET, key, content).await.map(drop)?)
     })
-    .await?;
+    .await
+}
+
+#[tokio::test]
+async fn unreadable_overlooked_version_stops_no_older_one() -> Result<()> {
+    let (cluster, client, key) = &overwrite_two_versions(get_content()).await?;
     list_added_shards(cluster).into_iter().try_for_each(fs::remove_file)?;
+    check_inline_version_is_merged(cluster, client, key).await
+}
+
+#[tokio::test]
+async fn overlooked_version_that_does_not_fit_stops_no_older_one() -> Result<()> {
+    let (cluster, client, key) = &overwrite_two_versions(get_large_content()).await?;
+    limit_home_capacity(cluster).await?;
+    check_inline_version_is_merged(cluster, client, key).await
+}
+
+async fn check_inline_version_is_merged(
+    cluster: &Cluster,
+    client: &Client,
+    key: &str,
+) -> Result<()> {
     cluster.start_nodes(4..8).await?;
     wait_until("the oldest version is readable", || async {
         let id = list_versions(client).await?.pop().unwrap_or_default();
