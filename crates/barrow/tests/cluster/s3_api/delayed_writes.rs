@@ -322,9 +322,11 @@ async fn abandoned_complete_replaces_a_write_that_precedes_its_upload() -> Resul
         let started_at = Instant::now();
         abandon_complete(&cluster, &upload, &part).await?;
         let is_prompt = started_at.elapsed() < MIN_PROMPT_DELAY;
-        wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
+        let line = wait_for_line(&cluster, json!({"operation": "CompleteMultipartUpload"})).await?;
         let is_published = client.get_object(BUCKET, "master").await? == "part";
-        assert!(is_published || !is_prompt);
+        // After a slow read of the part list, the close can precede the detachment of the request.
+        let is_cancelled = line["outcome"] == "unknown" && line["error"].is_null();
+        assert!(is_published || !is_prompt || is_cancelled, "{line}");
         Ok(is_published)
     })
     .await
