@@ -35,6 +35,7 @@ impl TemporaryFiles {
     }
 
     /// Removes the files of earlier openings. `check_opening` must fail if a later one has begun.
+    /// An entry that cannot be removed does not stop the others.
     pub fn remove_stale_files(
         &self,
         file_system: &dyn FileSystem,
@@ -44,9 +45,12 @@ impl TemporaryFiles {
         check_opening()?;
         let own_count = self.next_id.load(Ordering::Relaxed).wrapping_sub(self.first_id);
         let is_own = |id: u64| id.wrapping_sub(self.first_id) < own_count;
+        let mut result = Ok(());
         for name in names.iter().filter(|name| !u64::from_str_radix(name, 16).is_ok_and(is_own)) {
-            remove_if_present(file_system, &format!("{TEMPORARY_DIRECTORY}/{name}"))?;
+            let path = format!("{TEMPORARY_DIRECTORY}/{name}");
+            result = result.and(remove_if_present(file_system, &path));
         }
+        result?;
         self.has_stale_files.store(false, Ordering::Relaxed);
         Ok(())
     }

@@ -159,3 +159,16 @@ async fn disk_that_is_unmounted_after_its_inspection_is_not_opened() {
     assert!(opening.await.is_err());
     assert_eq!(list_modification_times(fixture.root.path()), []);
 }
+
+#[tokio::test]
+async fn unremovable_temporary_entries_keep_no_stale_file() {
+    let mut fixture = Fixture::new().await;
+    fixture.disk.close().await;
+    // In any plausible order of the listing, a directory precedes a file.
+    for index in 0..64 {
+        let path = fixture.root.path().join(format!("tmp/stale{index}"));
+        if index % 2 == 0 { fs::create_dir(path) } else { fs::write(path, "shard") }.unwrap();
+    }
+    fixture.reopen_disk().await;
+    assert_eq!(fixture.count_temporary_files(), 32);
+}

@@ -136,7 +136,10 @@ pub fn prepare_volume(
     create_if_missing(file_system, UPLOADS_DIRECTORY)?;
     create_if_missing(file_system, TEMPORARY_DIRECTORY)?;
     // A bad sector in this directory must not make the shards unreadable.
-    _ = temporary_files.remove_stale_files(file_system, || Ok(()));
+    if let Err(error) = temporary_files.remove_stale_files(file_system, || Ok(())) {
+        let disk_index = label.map(|label| label.disk.index);
+        tracing::warn!(disk_index, %error, "cannot remove every stale file in {TEMPORARY_DIRECTORY}/");
+    }
     // Without a free inode, the new label needs that of the previous token.
     if let Some(label) = label {
         update_label_at_opening(file_system, label)?;
