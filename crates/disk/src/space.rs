@@ -6,7 +6,7 @@
 //! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys and of versions |
 //! | 9/16 | The shards that a Complete rebuilds |
 //! | 1/3 | The replacements of discarded shards |
-//! | 5/16 | Gateways refuse the forwards of new keys to other sets, and delete markers above small objects |
+//! | 5/16 | Gateways refuse the forwards of new keys to other sets, and the delete markers and logged answers of small objects |
 //! | 1/4 | Manifests, and the growth of this disk's registers |
 
 use barrow_types::Limit;
@@ -25,6 +25,8 @@ const AMPLE_BYTES: u64 = 1 << 30;
 const FINAL_GROWTH_BYTES: Limit<u64> = Limit::new(256 << 10, 512);
 /// What a delete marker is assumed to add to the registers and their index.
 const DELETE_MARKER_BYTES: Limit<u64> = Limit::new(1024, 0);
+/// Bounds the records that a rule reads to count its outstanding delete markers.
+const MAX_MARKER_LIMIT: Limit<u64> = Limit::new(65_536, 2);
 
 pub(crate) fn get_reserve(space: Space) -> u64 {
     let reserve = (space.total_bytes / RESERVE_DIVISOR).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
@@ -81,6 +83,13 @@ impl DiskReport {
         let object_count = self.space.total_bytes / shard_size.max(1);
         !self.is_reserve_critical()
             || object_count.saturating_mul(DELETE_MARKER_BYTES.get()) <= get_reserve(self.space) / 8
+    }
+
+    /// Returns how many delete markers fit into a quarter of the free space above 1/16 of the
+    /// reserve. It is at least 1, so that a rule always makes progress.
+    pub fn get_marker_limit(&self) -> u64 {
+        let spare_bytes = self.space.available_bytes.saturating_sub(get_reserve(self.space) / 16);
+        (spare_bytes / 4 / DELETE_MARKER_BYTES.get().max(1)).clamp(1, MAX_MARKER_LIMIT.get())
     }
 }
 

@@ -102,7 +102,13 @@ impl DeleteAttempt<'_> {
             record.delete_version(self.request, policy, view, confirmed).map(Effect::Deleted)
         };
         let is_unconditional = self.request.conditions.if_match.is_none();
-        let answer = record.apply_and_record(self.invocation, is_unconditional, delete);
+        // Every attempt to delete an absent version gets the same answer, so that takes no space.
+        let is_redundant = is_unconditional
+            && matches!(self.request.version, Some(VersionId::Unique { .. }))
+            && record.find_version(self.request.version, view) == Ok(None)
+            && record.find_answer(self.invocation).is_none();
+        let invocation = self.invocation.filter(|_| !is_redundant);
+        let answer = record.apply_and_record(invocation, is_unconditional, delete);
         let answer = match (answer, self.request.version) {
             // A deleted version never returns, so that answer also fits a call that reuses the id.
             (Err(error @ KeyError::OutcomeForgotten), Some(VersionId::Unique { .. })) => {

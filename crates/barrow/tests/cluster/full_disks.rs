@@ -49,18 +49,30 @@ async fn fill_disks_until(
     }
     cluster.wait_until_healthy().await?;
     limit_capacity(cluster, disk_count, CAPACITY).await?;
+    shrink_disks(cluster, disk_count, free_bytes).await?;
+    Ok(keys.into())
+}
+
+/// Lowers the capacity of disks that already have one, until `free_bytes` remain.
+async fn shrink_disks(cluster: &Cluster, disk_count: usize, free_bytes: u64) -> Result<()> {
+    let mut capacities = Vec::new();
     let status = cluster.get_status().await?;
     for (index, disk) in cluster.list_disks()[..disk_count].iter().enumerate() {
-        let available_bytes = status["nodes"][index]["disks"][0]["available_bytes"].as_u64();
-        let used_bytes = CAPACITY - available_bytes.expect("a serving disk reports its space");
-        let capacity = used_bytes + free_bytes;
+        let [total_bytes, available_bytes] = ["total_bytes", "available_bytes"].map(|name| {
+            let byte_count = status["nodes"][index]["disks"][0][name].as_u64();
+            byte_count.expect("a serving disk reports its space")
+        });
+        let capacity = total_bytes - available_bytes + free_bytes;
+        capacities.push(capacity);
         cluster.set_fault(&disk.id, &format!("--capacity {capacity}")).await?;
     }
     wait_for_status(cluster, "the disks are full", |status| {
-        (0..disk_count).all(|index| status["nodes"][index]["disks"][0]["is_full"] == true)
+        capacities.iter().enumerate().all(|(index, &capacity)| {
+            let disk = &status["nodes"][index]["disks"][0];
+            disk["is_full"] == true && disk["total_bytes"] == capacity
+        })
     })
-    .await?;
-    Ok(keys.into())
+    .await
 }
 
 async fn delete_objects(client: &Client, keys: &[String]) -> Result<()> {
@@ -188,16 +200,17 @@ async fn exhaust_register_growth(cluster: &Cluster, client: &Client) -> Result<(
         markers.push((client.add_delete_marker(BUCKET, &key).await?, key));
     }
     let mut versions = Vec::new();
-    for key in (0..8).map(|index| format!("large{index}")) {
-        versions.push((client.put_version(BUCKET, &key, Content::new(1, 2 * MIB)).await?, key));
+    for key in (0..12).map(|index| format!("unflushed{index}")) {
+        versions.push((client.put_version(BUCKET, &key, Content::new(1, 1)).await?, key));
     }
-    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
-    // Each inline object returns to its key's record, and each large one leaves an empty register.
-    for (id, key) in &markers {
-        client.delete_version(BUCKET, key, id).await?;
-    }
-    for (id, key) in &versions {
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8 * 5).await?;
+    for (_, key) in &versions {
         client.add_delete_marker(BUCKET, key).await?;
+    }
+    shrink_disks(cluster, 12, RESERVE_BYTES / 8).await?;
+    // Each hidden object returns to its key's record, and each unflushed version leaves an empty
+    // register. No deletion frees a file, which would give the registers space again.
+    for (id, key) in markers.iter().chain(&versions) {
         client.delete_version(BUCKET, key, id).await?;
     }
     Ok(())
@@ -215,6 +228,96 @@ async fn delete_markers_of_small_objects_leave_the_space_that_deletions_need() -
     client.add_delete_marker(BUCKET, "master").await?;
     client.delete_version(BUCKET, "small", &small_id).await?;
     client.delete_version(BUCKET, "master", &master_id).await?;
+    Ok(())
+}
+
+/// Expires the objects below `prefix` after a day, and deletes them `noncurrent_days` later.
+fn format_rule(prefix: &str, noncurrent_days: Option<u32>) -> String {
+    let deletion = noncurrent_days.map_or(String::new(), |days| {
+        format!(
+            "<NoncurrentVersionExpiration><NoncurrentDays>{days}</NoncurrentDays>\
+             </NoncurrentVersionExpiration>"
+        )
+    });
+    format!(
+        "<Rule><Status>Enabled</Status><Filter><Prefix>{prefix}</Prefix></Filter>\
+         <Expiration><Days>1</Days></Expiration>{deletion}</Rule>"
+    )
+}
+
+#[tokio::test]
+async fn rules_free_space_with_a_bounded_number_of_delete_markers() -> Result<()> {
+    const KEY_COUNT: usize = 100;
+    let builder = configure_cluster().with_setting("garbage.lifecycle_day", "2s");
+    let (cluster, client) = &start_cluster_with(builder).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let rules = [("hidden", None), ("retained", Some(10_000)), ("deleted", Some(1))];
+    let put_versions = async |prefix: &str| {
+        let puts = stream::iter(0..KEY_COUNT).map(|index| async move {
+            let key = format!("{prefix}{index}");
+            client.put_version(BUCKET, &key, Content::new(1, 100)).await.map(|id| (key, id))
+        });
+        puts.buffer_unordered(8).try_collect::<Vec<_>>().await
+    };
+    let (hidden, retained) = (put_versions("hidden").await?, put_versions("retained").await?);
+    let deleted = put_versions("deleted").await?;
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 5).await?;
+    let rules = rules.map(|(prefix, days)| format_rule(prefix, days)).concat();
+    client.configure_bucket(BUCKET, "lifecycle", &format!("<C>{rules}</C>")).await?;
+
+    for (key, id) in &deleted {
+        let request = Request::for_object(Method::HEAD, BUCKET, key).with_query("versionId", id);
+        wait_until("the rule deletes the version", || async {
+            Ok(get_error_status(client.send(&request).await) == Some(404))
+        })
+        .await?;
+    }
+    // A quarter of the free space above 1/16 of the reserve has room for 70 markers.
+    for (versions, expected_counts) in [(hidden, 0..=0), (retained, 1..=KEY_COUNT - 1)] {
+        let mut marker_count = 0;
+        for (key, _) in &versions {
+            let status = get_error_status(client.head_object(BUCKET, key).await);
+            marker_count += usize::from(status == Some(404));
+        }
+        assert!(expected_counts.contains(&marker_count), "marker_count is {marker_count}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn logged_answers_leave_the_space_that_deletions_need() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.create_bucket("plain").await?;
+    client.put_object("plain", "object", "content").await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    client.put_version(BUCKET, "small", Content::new(1, 100)).await?;
+    let held_id = client.put_version(BUCKET, "held", Content::new(1, 100)).await?;
+    client.set_legal_hold(BUCKET, "held", &held_id, true).await?;
+    client.put_version(BUCKET, "master", Content::new(2, 2 * MIB)).await?;
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 8).await?;
+
+    // Only the answer to a request with an invocation id is logged.
+    let send_call = async |request: Request| {
+        let request = request.with_header("amz-sdk-invocation-id", fastrand::u64(..).to_string());
+        get_error_status(client.send(&request).await)
+    };
+    let set_hold = |key: &str, status: &str| {
+        let body = format!("<LegalHold><Status>{status}</Status></LegalHold>");
+        let request = Request::for_object(Method::PUT, BUCKET, key).with_query("legal-hold", "");
+        send_call(request.with_body(body))
+    };
+    for expected in [None, INSUFFICIENT_STORAGE] {
+        let deletion = Request::for_object(Method::DELETE, "plain", "object");
+        assert_eq!(send_call(deletion).await, expected);
+    }
+    assert_eq!(set_hold("small", "ON").await, INSUFFICIENT_STORAGE);
+    assert_eq!(set_hold("master", "ON").await, None);
+    assert_eq!(set_hold("held", "OFF").await, None);
+    for _ in 0..2 {
+        let deletion = Request::for_object(Method::DELETE, BUCKET, "held");
+        assert_eq!(send_call(deletion.with_query("versionId", &held_id)).await, None);
+    }
     Ok(())
 }
 

@@ -26,9 +26,10 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::SweepError;
+use super::marker_budget::MarkerBudget;
 use crate::maintained::MaintainedReplica;
 
-const PAGE_LENGTH: Limit<usize> = Limit::new(1024, 2);
+pub(super) const PAGE_LENGTH: Limit<usize> = Limit::new(1024, 2);
 /// A change of the bucket's settings may have to swap this many keys on each set.
 const BATCH_LENGTH: usize = 32;
 const EXPIRY_CONCURRENCY: usize = 8;
@@ -115,13 +116,13 @@ impl MaintainedReplica {
     }
 
     async fn apply_bucket_rules(&self, worker: &Worker, bucket: &str) -> Result<(), SweepError> {
-        let Some(BucketInfo { settings, .. }) = self.find_bucket(bucket).await? else {
+        let Some(info) = self.find_bucket(bucket).await? else {
             return Ok(());
         };
-        let mut result = Ok(());
+        let (budget, mut result) = (MarkerBudget::new(self, &info), Ok(()));
         for scope in Scope::ALL {
-            for rule in settings.lifecycle.iter().filter(|rule| rule.is_enabled) {
-                result = result.and(self.apply_rule(worker, bucket, rule, scope).await);
+            for rule in info.settings.lifecycle.iter().filter(|rule| rule.is_enabled) {
+                result = result.and(self.apply_rule(worker, bucket, rule, scope, &budget).await);
             }
         }
         result
@@ -133,6 +134,7 @@ impl MaintainedReplica {
         bucket: &str,
         rule: &LifecycleRule,
         scope: Scope,
+        budget: &MarkerBudget<'_>,
     ) -> Result<(), SweepError> {
         let Some(prefix) = scope.format_prefix(bucket, rule) else { return Ok(()) };
         let selection = Selection::new(format!("{prefix}{}", rule.prefix), "");
@@ -146,6 +148,9 @@ impl MaintainedReplica {
                 let key = ObjectKey::new(bucket, parse_indexed_key(&row.key[prefix.len()..]));
                 let mut expiries = Vec::new();
                 for (item, expiry) in self.find_expired(scope, row, &key, rule, now).await? {
+                    if matches!(item, Expirable::CurrentObject(_)) {
+                        budget.charge_expiry(row.register, now).await?;
+                    }
                     expiries.extend(self.prepare_expiry(key.clone(), item, expiry, now).await?);
                 }
                 Ok(expiries)

@@ -11,6 +11,7 @@
 mod expiry;
 pub(crate) mod flush;
 pub(crate) mod lifecycle;
+mod marker_budget;
 pub(crate) mod sweep;
 
 use barrow_disk::DiskError;

@@ -1,5 +1,7 @@
 //! Which changes of keys and buckets a full set refuses.
 
+use std::cmp::Ordering;
+
 use barrow_consensus::Payload;
 use barrow_erasure::PartLayout;
 use barrow_types::{MemberSet, ObjectData, ObjectInfo, READ_QUORUM, RegisterId};
@@ -22,6 +24,8 @@ pub enum SpaceDemand {
     VersionRegister,
     /// A delete marker that frees nothing, above an object whose shards have `shard_size` bytes.
     DeleteMarker { shard_size: u64 },
+    /// The logged answer to a request that frees nothing. `shard_size` is 0 without an object.
+    Answer { shard_size: u64 },
     /// An upload or tags. A full set refuses it.
     NewData,
     /// Publishes a PutObject. The members outside `holders` must have room for a shard of `size`.
@@ -37,8 +41,11 @@ impl SpaceDemand {
         }
         match (previous.get_object(), record.get_object()) {
             (Some(old), Some(new)) if new.upload_id == old.upload_id => {
-                let has_grown = count_tag_bytes(new) > count_tag_bytes(old);
-                if has_grown { Self::NewData } else { Self::Essential }
+                match count_tag_bytes(new).cmp(&count_tag_bytes(old)) {
+                    Ordering::Greater => Self::NewData,
+                    Ordering::Equal => Self::from_logged_answer(previous, record),
+                    Ordering::Less => Self::Essential,
+                }
             }
             // The deletion of a version has made the previous one current.
             (_, Some(new)) if previous.find_upload(new.upload_id).is_none() => Self::Essential,
@@ -50,16 +57,38 @@ impl SpaceDemand {
                 Self::Shards { size, holders: holders.get_members() }
             }
             (hidden, None) if adds_delete_marker(previous, record) => {
-                let size = hidden.map_or(0, |object| object.size);
-                Self::DeleteMarker { shard_size: size / READ_QUORUM as u64 }
+                Self::DeleteMarker { shard_size: estimate_shard_size(hidden) }
             }
             // Even a change without any effect creates the register.
             _ if *previous == KeyRecord::default() => match record.get_ownership() {
                 Ownership::Forwarded(_) => Self::Forward,
                 _ => Self::Optional,
             },
-            _ => Self::Essential,
+            _ => Self::from_logged_answer(previous, record),
         }
+    }
+
+    /// Classifies a change that adds no upload and no version. Only a client's request logs an answer.
+    fn from_logged_answer(previous: &KeyRecord, record: &KeyRecord) -> Self {
+        let get_sequence = |record: &KeyRecord| record.get_current_label().map(|it| it.sequence);
+        let get_hold = |object: Option<&ObjectInfo>| object?.attributes.lock.legal_hold;
+        let (old, new) = (previous.get_object(), record.get_object());
+        let update = record.get_updates().iter().find(|it| !previous.get_updates().contains(it));
+        let noncurrent = update.and_then(|it| it.version.as_ref()?.object.as_ref());
+        let is_deletion = (old.is_some() && new.is_none())
+            || get_sequence(record) < get_sequence(previous)
+            || update.is_some_and(|it| it.version.is_none());
+        let is_release = get_hold(noncurrent) == Some(false)
+            || (get_hold(old), get_hold(new)) == (Some(true), Some(false));
+        if record.get_answer_count() <= previous.get_answer_count()
+            || record.get_ownership() != previous.get_ownership()
+            || !previous.get_uploads().is_empty()
+            || is_deletion
+            || is_release
+        {
+            return Self::Essential;
+        }
+        Self::Answer { shard_size: estimate_shard_size(noncurrent.or(new)) }
     }
 
     pub fn from_bucket_change(previous: &BucketRecord, record: &BucketRecord) -> Self {
@@ -109,6 +138,10 @@ pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payl
     new_sequence < old_sequence
         || (new_sequence == old_sequence
             && objects.any(|it| it.attributes.lock.legal_hold == Some(false)))
+}
+
+fn estimate_shard_size(object: Option<&ObjectInfo>) -> u64 {
+    object.map_or(0, |object| object.size / READ_QUORUM as u64)
 }
 
 fn count_tag_bytes(object: &ObjectInfo) -> usize {

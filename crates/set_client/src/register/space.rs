@@ -33,7 +33,7 @@ tokio::task_local! {
 }
 
 /// Runs a lifecycle rule's `change`. A full set accepts its delete marker, because no rule could
-/// otherwise free the object's space.
+/// otherwise free the object's space. The caller must apply [`SetClient::find_marker_limit`].
 pub async fn run_as_expiry<T>(change: impl Future<Output = T>) -> T {
     EXPIRY.scope((), change).await
 }
@@ -73,7 +73,9 @@ impl SetClient {
             SpaceDemand::VersionRegister if is_pending || self.get_write_version() < 3 => false,
             SpaceDemand::VersionRegister => report.is_reserve_low(),
             SpaceDemand::DeleteMarker { .. } if is_expiry => false,
-            SpaceDemand::DeleteMarker { shard_size } => !report.has_room_for_marker(shard_size),
+            SpaceDemand::DeleteMarker { shard_size } | SpaceDemand::Answer { shard_size } => {
+                !report.has_room_for_marker(shard_size)
+            }
             SpaceDemand::NewData => report.is_full,
             SpaceDemand::Shards { size, holders } => {
                 !holders.contains(*member) && !report.has_room(size)
@@ -84,6 +86,16 @@ impl SetClient {
         } else {
             Ok(())
         }
+    }
+
+    /// Returns how many markers above objects with `shard_size` a rule may have outstanding, or
+    /// `None` if by the last reports the set accepts such markers from any client.
+    pub fn find_marker_limit(&self, shard_size: u64) -> Option<u64> {
+        let reports = self.list_scarce_reports(!self.get_health().failed);
+        let full_disks = reports.iter().filter(|(_, it)| !it.has_room_for_marker(shard_size));
+        let mut limits = Vec::from_iter(full_disks.map(|(_, report)| report.get_marker_limit()));
+        limits.sort_unstable();
+        limits.get(MAX_FULL_DISKS).copied()
     }
 
     /// Returns whether the set may be unable to store a part of `size` bytes beside a few others

@@ -46,6 +46,10 @@ pub struct Deletion {
 }
 
 impl KeyRecord {
+    pub(in crate::records) fn get_answer_count(&self) -> usize {
+        self.invocations.get_entry_count()
+    }
+
     pub fn get_expiry_fence_count(&self) -> u64 {
         self.extension.expiry_fence_count
     }
