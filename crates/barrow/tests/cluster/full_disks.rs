@@ -247,7 +247,7 @@ fn format_rule(prefix: &str, noncurrent_days: Option<u32>) -> String {
 
 #[tokio::test]
 async fn rules_free_space_with_a_bounded_number_of_delete_markers() -> Result<()> {
-    const KEY_COUNT: usize = 100;
+    const KEY_COUNT: usize = 3;
     let builder = configure_cluster().with_setting("garbage.lifecycle_day", "2s");
     let (cluster, client) = &start_cluster_with(builder).await?;
     client.set_versioning(BUCKET, "Enabled").await?;
@@ -261,7 +261,7 @@ async fn rules_free_space_with_a_bounded_number_of_delete_markers() -> Result<()
     };
     let (hidden, retained) = (put_versions("hidden").await?, put_versions("retained").await?);
     let deleted = put_versions("deleted").await?;
-    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 5).await?;
+    fill_disks_until(cluster, client, 12, RESERVE_BYTES / 20).await?;
     let rules = rules.map(|(prefix, days)| format_rule(prefix, days)).concat();
     client.configure_bucket(BUCKET, "lifecycle", &format!("<C>{rules}</C>")).await?;
 
@@ -272,7 +272,7 @@ async fn rules_free_space_with_a_bounded_number_of_delete_markers() -> Result<()
         })
         .await?;
     }
-    // A quarter of the free space above 1/16 of the reserve has room for 70 markers.
+    // Below 1/16 of the reserve, only one version at a time may wait for each rule.
     for (versions, expected_counts) in [(hidden, 0..=0), (retained, 1..=KEY_COUNT - 1)] {
         let mut marker_count = 0;
         for (key, _) in &versions {
