@@ -5,6 +5,7 @@
 - **Cause.** The home must store the key's forward, and refused that like any optional register.
 - **Fix.** Forwards may use the reserve down to 5/16. Every optional change stops at 3/4, so only Completes, deletions and forwards use the range between.
 - **Not fixed.** Below 5/16 such a key still gets 507. Each forward takes space, so any threshold only moves that point.
+  A home that answers 404 by itself must store which of its keys are forwarded. That is an arbitrary set of names, so finite space forces a refusal.
 - **Failed attempt.** Forwards were never refused by the gateway. With 848 KiB of a 2 MiB reserve left, the disks then refused the 2,231st key instead of the
   761st, and the Complete of an open upload got 507 instead of 200.
 - **Not attempted.** One record on the home could forward all of its unwritten keys. Every 404 and every first write would have to read it, atomically with the key's
