@@ -42,8 +42,10 @@ once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still
 | | | 622092, 622094, 622327 | The same message as 620529; their logs were not read |
 | defff8e | 6,000 | 804668 | As 620395. Fixed |
 | defff8e with the fix of 620395 | 200 | 910153 | A disk's [first label had an outdated version](bugs/first_label_has_outdated_version.md). Fixed |
+| 278779a | 3,000 | 812357 | A later marker [blocks a salvage](bugs/later_marker_blocks_salvage_of_version.md). Open |
 
 ## Reviews of changed tests
 
 The [third review](testers/changed-tests-review-3.md) covers the changes up to bd0fb9e. As it asks, the simulation no longer permits dates that are 5 s ahead
-for writes that begin after an upgrade, except for what remains of a predecessor's lead. The cluster test of a [revocation on a full set](bugs/full_set_refuses_revocation.md) no longer fails without its fix.
+for writes that begin after an upgrade, except for what remains of a predecessor's lead.
+The [fourth review](testers/changed-tests-review-4.md) covers those up to f3c139f.
