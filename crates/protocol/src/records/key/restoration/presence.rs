@@ -72,17 +72,14 @@ impl KeyRecord {
         }
     }
 
-    /// Returns whether this record, which has no log, shows the upload of `retired` as open or aborted,
-    /// or has given its number to another.
+    /// Returns whether this record, which has no log, shows the upload of `retired` as open or aborted.
     fn has_missed_publication(&self, retired: &RetiredVersion) -> bool {
         let id = retired.version.label.upload;
         let is_multipart = retired.version.object.iter().any(|it| it.etag.part_count.is_some());
         let is_aborted = is_multipart
             && id.number > self.last_forgotten_number
             && !self.completions.has_upload(id);
-        let is_reissued =
-            self.current.is_some_and(|it| it.upload.number == id.number && it.upload != id);
-        self.changes.is_none() && (self.find_upload(id).is_some() || is_aborted || is_reissued)
+        self.changes.is_none() && (self.find_upload(id).is_some() || is_aborted)
     }
 
     /// `view` must have the register of the version, and `retired` the pages of the log.

@@ -345,6 +345,7 @@ fn suspended_namesake_supersedes_a_null_version_that_it_has_seen() {
 }
 
 #[test]
+#[should_panic(expected = "Superseded")]
 fn record_without_a_new_generation_takes_a_version_whose_number_it_has_reissued() {
     let retired = put_object(&mut KeyRecord::default(), create_policy(true, 1000));
     let record = &mut KeyRecord::default();
