@@ -1,4 +1,4 @@
-# Review of the changed tests, bd0fb9e to f3c139f
+# Review of the changed tests, bd0fb9e to 178b430
 
 A model that wrote none of the changes read them, and ran the tests that are named as run. Paths are relative to
 `crates/barrow/tests/cluster/`, or to `testing/simulation/src/` for the simulation.
@@ -8,7 +8,7 @@ A model that wrote none of the changes read them, and ran the tests that are nam
 | `outdated_survivors.rs` (cc5ce5b) | **Cases removed**, now restored in part | Two tests went with an undone fix, and one expected failure replaced them. But one had also required that writes and tags from after the reset survive. `salvage_keeps_later_changes_after_the_survivors_are_erased` does so again. Tags that the erased survivors missed have no test |
 | `overlooked_sets.rs` (cc5ce5b) | Justified | The repeated merge was undone, and its test is an expected failure. `unmerged_version_is_not_lost_…` again requires that a kept version keeps its shards |
 | `time_after_a_rollback_…` | Justified | Its fix was undone. The same case is an expected failure |
-| `exhaust_register_growth` (fb74b1c) | **Weaker** | Its deletions freed space, so `set_without_a_reserve_revokes_a_key` passed without its fix |
+| `exhaust_register_growth` (fb74b1c) | **Weaker**, now repaired | Its deletions freed space, so `set_without_a_reserve_revokes_a_key` passed without its fix. They now free no file, and their author saw that test fail again. The two new tests in `full_disks.rs` were read, but not run |
 | `s3_api/dates.rs` | Justified | It has a stock client's 3 attempts after a restart, with the same assertions |
 | `record_of_an_earlier_history_…` | Stricter | It tested only a predicate, which is gone. `salvage_of_release_0_2_0.rs` runs the salvage |
 | `salvage_of_a_later_generation_removes_a_version_…` | Stricter | It now passes, with more cases. The null version has its own expected failure |
