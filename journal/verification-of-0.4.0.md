@@ -49,3 +49,8 @@ once adapted to 4. The load script `boto3_retry_quota` and sweep seed 5095 still
 The [third review](testers/changed-tests-review-3.md) covers the changes up to bd0fb9e. As it asks, the simulation no longer permits dates that are 5 s ahead
 for writes that begin after an upgrade, except for what remains of a predecessor's lead.
 The [fourth review](testers/changed-tests-review-4.md) covers those up to f3c139f.
+
+## The last runs
+
+10,000 seeds from 820000 were started on 178b430, and stopped unfinished. Five exceeded the limit of 180 s on an overloaded machine, and were not diagnosed:
+821299, 821354, 821367, 821373 and 821406.

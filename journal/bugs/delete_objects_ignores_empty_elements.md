@@ -5,3 +5,5 @@
 - **Cause.** The parser took those empty conditions for absent ones. The first pass of a delayed request had its own, incomplete validation.
 - **Fix.** Any such condition gets `NotImplemented`. Both passes share one validation.
 - **Tests.** `empty_condition_deletes_nothing` and `empty_key_is_not_ordered_among_the_changes_of_its_bucket`.
+
+The refusal of an empty `Size` or `LastModifiedTime` was undone, with its test. `test_documents_in_every_form` requires that such an element counts as absent.

@@ -48,8 +48,8 @@ async fn status_names_a_sweep_that_keeps_failing() -> Result<()> {
     let disk = cluster.list_disks()[0];
     // The directory of an upload that no record names, which only a write quorum can decide.
     let name = format!("{}-{}", "0".repeat(64), "0".repeat(32));
-    std::fs::create_dir_all(disk.path.join("uploads/00").join(name))?;
     cluster.kill_nodes(8..12).await?;
+    std::fs::create_dir_all(disk.path.join("uploads/00").join(name))?;
     wait_until("status names the sweep", || async {
         let output = cluster.try_command(&["admin", "status"]).await?;
         let text = String::from_utf8(output.stdout)?;

@@ -61,7 +61,7 @@ impl ObjectElement {
             key: key.to_owned(),
             version_id: version_id.map(str::to_owned),
             etag: etag.map(str::to_owned),
-            has_unsupported_condition: size.find_text()?.or(modified.find_text()?).is_some(),
+            has_unsupported_condition: size.find_token()?.or(modified.find_token()?).is_some(),
         })
     }
 

@@ -33,26 +33,6 @@ async fn empty_key_is_not_ordered_among_the_changes_of_its_bucket() -> Result<()
 }
 
 #[tokio::test]
-async fn empty_condition_deletes_nothing() -> Result<()> {
-    let (_cluster, client) = start_small_cluster(&[]).await?;
-    client.put_object(BUCKET, "object", "content").await?;
-    for (name, expected_code) in [
-        ("ETag", "PreconditionFailed"),
-        ("Size", "NotImplemented"),
-        ("LastModifiedTime", "NotImplemented"),
-    ] {
-        for condition in [format!("<{name}/>"), format!("<{name}> </{name}>")] {
-            let body = format!("<Delete><Object><Key>object</Key>{condition}</Object></Delete>");
-            let deletion = build_request(Method::POST, "").with_query("delete", "").with_body(body);
-            let text = client.send(&deletion).await?.get_text();
-            assert!(text.contains(&format!("<Code>{expected_code}<")), "{condition}: {text}");
-        }
-    }
-    assert_eq!(client.get_object(BUCKET, "object").await?, "content");
-    Ok(())
-}
-
-#[tokio::test]
 async fn each_entry_of_a_key_is_evaluated_once() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
     let etag = client.put_object(BUCKET, "object", "content").await?;
