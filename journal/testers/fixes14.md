@@ -12,8 +12,8 @@
 - Severity: medium; it needs a reset by 0.2.0 whose survivors missed a PutObject, and one write since. Promise O8.
 - (a) Versioned: a client deletes an earlier version by id (204), and writes once. Salvage lists the deleted version as `uncertain`, then restores it, and exits 0. Expected 404, got 200. 2 of 2.
 - (b) `--clock`, no versioning: all clocks were 10 minutes ahead at the missed PutObject. Salvage replaces the later acknowledged object with the missed one, and exits 0. One wrong clock is not enough.
-- defff8e9 passes both (in (a) it drops the missed version instead). Control of (a) passes.
-- Cause: protocol/src/records/key/restoration/presence.rs:83-85 now reaches `observe_generation` (:62), whose empty log makes every absent version `Missing`. In (b), `is_inherited` (:66) takes the current version for a survivor's by its date, although a reissued number proves that it is later.
+- defff8e9 passes both (in (a) it drops the missed version instead). Both controls pass. (b) is 2 of 2, and 0.3.0 passes it.
+- Cause: protocol/src/records/key/restoration/presence.rs:83-85 now reaches `observe_generation` (:62), whose empty log makes every absent version `Missing`. In (b), `is_inherited` (:67) takes the current version for a survivor's by its date, although a reissued number proves that it is later.
 - Script: reissued_number_undoes_later_changes.py [--clock]
 
 ## 3. One key written since the reset makes salvage wait for a hung listing again
@@ -22,3 +22,7 @@
 - Expected: 10 objects restored in about 10 s, as in the control. Got: none after 90 s and 45 s. 2 of 2.
 - Cause: `has_shards` (maintenance/src/retirement/old_files.rs:45) stops waiting only if some old disk has a shard, which none has of a new version.
 - Script: new_key_makes_salvage_wait_for_hung_listing.py
+
+## 4. Separate salvages with the NEWER disks first also keep deleted versions
+- Severity: low; not a regression. O8, within exception E18, but the README's known issue names only "the older first".
+- `fixes11/random_salvage.py BARROW --seed=143 --late --newest-first`: 43 of 240 keys are wrong, in one run each on a869ee05 and defff8e9. The last salvage exits 0. One command with all disks (seed 142) leaves 0. Cause not traced.
