@@ -56,5 +56,5 @@ The [fourth review](testers/changed-tests-review-4.md) covers those up to f3c139
 821299, 821354, 821367, 821373 and 821406.
 
 On that commit the demo, the rolling upgrades under load from 0.2.0 and 0.3.0, and the data of 0.1.0 pass. So do 97 of the 100 scripts. Two fail as before, and
-`salvage_omits_versions_between_deletions` ended with an `IndexError` on the overloaded machine. The last reported histories are of [defff8e](testers/record5.md).
+`salvage_omits_versions_between_deletions` ended with an `IndexError` on the overloaded machine. Four [recorded histories](testers/fixes15.md) have no violation.
 `complete_keeps_its_permit_after_its_client_has_left` timed out in that CI run, for an unknown reason.
