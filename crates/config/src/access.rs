@@ -92,6 +92,13 @@ impl AccessKey {
         self.admin || self.list_grants(bucket).next().is_some()
     }
 
+    /// Returns `admin` and `monitor` if they apply, and then the result of [`describe_bucket_rights`].
+    pub fn describe_rights(&self) -> Vec<String> {
+        let roles = [self.admin.then_some("admin"), self.monitor.then_some("monitor")];
+        let roles = roles.into_iter().flatten().map(str::to_owned);
+        roles.chain(describe_bucket_rights(&self.buckets)).collect()
+    }
+
     /// Returns each right in `bucket` with the key prefix to which it is limited.
     fn list_grants(&self, bucket: &str) -> impl Iterator<Item = (&str, Right)> {
         self.buckets.iter().flat_map(move |(pattern, rights)| {
@@ -104,6 +111,13 @@ impl AccessKey {
             rights.iter().filter_map(move |&right| Some((key_prefix?, right)))
         })
     }
+}
+
+/// Returns each entry in the form `masters/show-a/*=read,list`.
+pub fn describe_bucket_rights(buckets: &BucketRights) -> impl Iterator<Item = String> {
+    buckets.iter().map(|(pattern, rights)| {
+        format!("{pattern}={}", Vec::from_iter(rights.iter().map(Right::to_string)).join(","))
+    })
 }
 
 pub(crate) fn validate_access_keys(keys: &[AccessKeyConfig]) -> Result<(), InvalidValue> {

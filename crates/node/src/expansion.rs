@@ -11,6 +11,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AnnounceExpansions, ProbeAddedNodes};
 use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_replica::NodeHandler;
+use barrow_runtime::audit_layout_change;
 use barrow_types::NodeId;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
@@ -100,6 +101,8 @@ impl Node {
 
         let active = ExpansionRecord { phase: ExpansionPhase::Active, ..listed };
         cluster.adopt_expansion(number, &active)?;
+        let names = Vec::from_iter(expansion.nodes.iter().map(|node| node.layout.name.as_str()));
+        audit_layout_change("add_nodes", format!("expansion {number}: {}", names.join(", ")));
         self.gateway.store_expansions(&sets).await?;
         tracing::info!(expansion = number, set_count = added_sets.len(), "added sets take keys");
         Ok(())

@@ -407,7 +407,11 @@ async fn keep_caught_up(replica: Arc<Replica>) {
 async fn catch_up(replica: &Replica) -> Result<(), String> {
     replica.catch_up_disk().await.map_err(|error| error.to_string())?;
     replica.disk.set_initial_version(replica.set.get_versions().get_cluster_version());
+    let is_replacement = replica.disk.is_blank();
     replica.disk.write_label().await.map_err(|error| error.to_string())?;
+    if is_replacement {
+        barrow_runtime::audit_layout_change("replace_disk", replica.get_name());
+    }
     replica.repair_listener.request_inventory();
     Ok(())
 }

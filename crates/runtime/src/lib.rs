@@ -4,6 +4,7 @@
 //! runs in production and in a seeded simulation. Monotonic time and timers come from
 //! `tokio::time`, which the simulation pauses and advances. Background loops report to [`Workers`].
 
+mod audit;
 mod stopwatch;
 mod workers;
 
@@ -15,6 +16,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 use rustix::time::{ClockId, clock_gettime};
 
+pub use audit::audit_layout_change;
 pub use stopwatch::Stopwatch;
 pub use workers::{Worker, WorkerStatus, Workers};
 

@@ -28,6 +28,9 @@ const MAX_DOCUMENT_LENGTH: usize = 4096;
 /// Of a key or prefix. It suffices for the longest valid `BUCKET/KEY`.
 const MAX_PATH_LENGTH: usize = 64 + 1024;
 const MAX_TEXT_LENGTH: usize = 128;
+/// A larger download also has a line when it starts, because it can last for hours and a crash
+/// would lose the line at its end.
+const MAX_SINGLE_LINE_DOWNLOAD_SIZE: u64 = 1 << 20;
 
 pub(crate) struct AuditRecord {
     request_id: RequestId,
@@ -83,6 +86,10 @@ pub(crate) struct AuditFields {
     bypassing_key: Option<AccessKey>,
     /// The bytes that a write has published, or that a response announces.
     size: Option<u64>,
+    /// The bytes of a download's body that its connection has sent.
+    pub sent_bytes: Option<u64>,
+    /// Why this node has ended a download early.
+    pub body_error: Option<S3Error>,
     etag: Option<String>,
     range: Option<String>,
     /// `None` if the request was cancelled.
@@ -118,6 +125,14 @@ impl AuditRecord {
         let fields =
             AuditFields { level: AuditLevel::Everything, key, version_id, ..fields.clone() }.into();
         Self { method: self.method.clone(), fields, ..*self }
+    }
+
+    pub fn emit_download_start(&self) {
+        let fields = self.lock_fields();
+        if fields.size > Some(MAX_SINGLE_LINE_DOWNLOAD_SIZE) {
+            let fields = AuditFields { operation: Some("StartDownload"), ..fields.clone() }.into();
+            drop(Self { method: self.method.clone(), fields, ..*self });
+        }
     }
 
     pub fn record_outcome(&self, result: Result<Effect, &S3Error>) {
@@ -244,6 +259,9 @@ impl Drop for AuditRecord {
             _ => return,
         }
         let (outcome, effect, error) = match &fields.result {
+            Some(Ok(effect)) if fields.sent_bytes.is_some() && fields.sent_bytes != fields.size => {
+                ("interrupted", Some(effect), fields.body_error.as_ref())
+            }
             Some(Ok(effect)) => ("succeeded", Some(effect), None),
             Some(Err(error)) if fields.is_refusal(error) => ("refused", None, Some(error)),
             Some(Err(error)) => ("unknown", None, Some(error)),
@@ -263,6 +281,7 @@ impl Drop for AuditRecord {
             source = fields.source,
             source_version_id = fields.source_version_id,
             size = fields.size,
+            sent_bytes = fields.sent_bytes,
             etag = fields.etag,
             range = fields.range,
             lock_mode = fields.lock_mode,

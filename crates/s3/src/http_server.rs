@@ -85,6 +85,7 @@ pub(crate) async fn serve_client(
         client,
         slot,
         receive_buffer: ReceiveBuffer::from_socket(&socket),
+        download: Default::default(),
         has_unread_body: false.into(),
         needs_continue: false.into(),
         is_upload_answered: false.into(),
@@ -174,6 +175,7 @@ impl Connection {
         let is_large = request.size_hint().upper().is_none_or(|size| size > MAX_RETAINED_SIZE);
         self.state.is_upload_answered.store(false, Relaxed);
         self.state.is_response_buffered.store(false, Relaxed);
+        self.state.download.finish_download();
         self.state.slot.set_idle(false);
         // s3cmd, which sends no User-Agent, takes an interim response for the final one.
         let accepts_interim_responses =

@@ -23,6 +23,7 @@ use crate::authentication::{
 };
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error, shorten_text};
+use crate::operation::Operation;
 use crate::operations::run_operation;
 use crate::payload::Payload;
 use crate::protocol::query::Query;
@@ -92,6 +93,9 @@ impl Service {
         }
         if may_omit_continue || self.should_close_connection(&exchange.connection) {
             response.set_header(CONNECTION, "close");
+        }
+        if exchange.operation == Operation::GetObject.get_name() && response.status().is_success() {
+            response = exchange.connection.meter_download(response, exchange.audit);
         }
         count_request(exchange.operation, response)
     }

@@ -2,6 +2,7 @@
 
 mod audit_log;
 mod audit_marker;
+mod credential_audit;
 mod descriptors;
 mod first_release;
 pub mod preparation;

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use barrow_config::{AccessKey, Config, SectionDigest};
 use barrow_node::Node;
 use barrow_rpc::{NodeAddress, TcpTransport};
+use barrow_runtime::audit_layout_change;
 use metrics::gauge;
 use rustls::ServerConfig;
 use tokio::signal::unix::Signal;
@@ -14,6 +15,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tracing::{error, info, warn};
 
+use super::credential_audit::{audit_initial_credentials, audit_reloaded_credentials};
 use super::preparation::{Credentials, find_node, is_port_in_use, load_tls_identity, prepare_node};
 use crate::certificate_expiry::list_expiries;
 use crate::cluster::check_extension;
@@ -35,6 +37,7 @@ impl Reloader {
         node: Arc<Node>,
         transport: Arc<TcpTransport>,
     ) -> Self {
+        audit_initial_credentials(&credentials);
         let (access_keys, s3_tls) = Default::default();
         let reloader = Self { config, credentials, node, transport, access_keys, s3_tls };
         reloader.publish_credentials();
@@ -58,6 +61,7 @@ impl Reloader {
     /// A bad file keeps only its own previous value, so an expired certificate cannot delay the
     /// removal of an access key. Returns whether there was no error.
     fn reload_files(&mut self) -> bool {
+        let old_credentials = self.credentials.clone();
         let new_config = Config::load_file(&self.config.path);
         let access_keys = match &new_config {
             Ok(config) => config.load_access_keys().map_err(|error| error.to_string()),
@@ -77,6 +81,7 @@ impl Reloader {
             ("cluster secret", self.reload_secrets(new_config.as_ref().ok())),
             ("certificate", self.reload_certificate()),
         ];
+        audit_reloaded_credentials(&old_credentials, &self.credentials);
         self.publish_credentials();
         let mut is_complete = true;
         for (name, result) in results {
@@ -111,6 +116,12 @@ impl Reloader {
         for (id, node) in new_config.map.list_nodes().zip(&new_config.nodes) {
             let address = NodeAddress { host: node.host.clone(), port: node.rpc_port };
             self.transport.set_address(id, &node.name, address);
+        }
+        for (old, new) in self.config.nodes.iter().zip(&new_config.nodes) {
+            if old.host != new.host {
+                let description = format!("{}: from {} to {}", new.name, old.host, new.host);
+                audit_layout_change("change_host", description);
+            }
         }
         self.config.copy_addresses(new_config);
     }

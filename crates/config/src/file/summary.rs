@@ -25,6 +25,14 @@ impl ClusterSecrets {
     pub fn compute_digests(&self) -> SecretDigests {
         self.to_array().map(|secret| compute_keyed_digest(secret, "cluster.secret")).into()
     }
+
+    /// Returns a short text that changes with `secret`. Without the cluster secret, nobody can test
+    /// guesses on it.
+    pub fn compute_fingerprint(&self, secret: &Secret) -> String {
+        let text = format!("fingerprint {}", secret.expose_value());
+        let [a, b, c, d, ..] = compute_keyed_digest(&self.current, &text);
+        format!("{:08x}", u32::from_be_bytes([a, b, c, d]))
+    }
 }
 
 /// Digests of two forms of a section, of which an equivalent section shares at least one.

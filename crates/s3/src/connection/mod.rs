@@ -1,5 +1,6 @@
 //! The state and the stream of one client connection.
 
+mod download;
 pub(crate) mod proxy;
 mod receive_buffer;
 pub(crate) mod slots;
@@ -11,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use self::slots::Slot;
 
+pub(crate) use self::download::DownloadMeter;
 pub(crate) use self::receive_buffer::ReceiveBuffer;
 pub(crate) use self::slots::ConnectionSlots;
 
@@ -20,6 +22,7 @@ pub(crate) struct ConnectionState {
     pub client: SocketAddr,
     pub slot: Slot,
     pub receive_buffer: ReceiveBuffer,
+    pub download: DownloadMeter,
     /// Set from the headers of a request until the end of its body.
     pub has_unread_body: AtomicBool,
     /// Set to send a `100 Continue` in a case where hyper sends none.
@@ -41,6 +44,7 @@ impl ConnectionState {
 
     fn record_flush(&self) {
         if self.is_response_buffered.swap(false, Relaxed) {
+            self.download.finish_download();
             self.is_flushed.store(true, Relaxed);
             self.slot.set_idle(true);
         }

@@ -10,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::ConnectionState;
 
-/// Sends a requested `100 Continue` ahead of the next read or write, and reports each flush.
+/// Sends a requested `100 Continue` ahead of the next read or write, and reports each write and flush.
 pub(crate) struct ClientStream<'a, S> {
     stream: S,
     state: &'a ConnectionState,
@@ -62,11 +62,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for ClientStream<'_, S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.poll_stream(context))?.poll_write(context, buffer)
+        self.poll_write_vectored(context, &[IoSlice::new(buffer)])
     }
 
     fn poll_write_vectored(
@@ -74,7 +74,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.poll_stream(context))?.poll_write_vectored(context, buffers)
+        let stream = ready!(self.poll_stream(context))?;
+        let written_bytes = ready!(stream.poll_write_vectored(context, buffers))?;
+        let offered_bytes: usize = buffers.iter().map(|buffer| buffer.len()).sum();
+        self.state.download.record_write(offered_bytes - written_bytes);
+        Poll::Ready(Ok(written_bytes))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -19,13 +19,13 @@ use crate::operations::wait_for_output;
 use crate::{BUCKET, MIB};
 
 /// Returns the lines of `text` that are JSON and have all fields of `expected`.
-fn find_lines(text: &str, expected: &Value) -> Vec<Value> {
+pub fn find_lines(text: &str, expected: &Value) -> Vec<Value> {
     let fields = expected.as_object().unwrap();
     let lines = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     lines.filter(|line| fields.iter().all(|(name, value)| line[name] == *value)).collect()
 }
 
-fn read_logs(cluster: &Cluster) -> Result<String> {
+pub fn read_logs(cluster: &Cluster) -> Result<String> {
     cluster.nodes.iter().map(|node| node.read_log()).collect()
 }
 

@@ -3,6 +3,8 @@
 //! `tests/clients` covers the operations themselves.
 
 mod access;
+mod audit_changes;
+mod audit_downloads;
 pub mod audit_log;
 mod bad_input;
 mod bucket_repeats;
