@@ -37,8 +37,7 @@ pub struct GetNodeReport;
 pub struct NodeReport {
     pub gateway: GatewayStatus,
     pub disks: Vec<DiskStatus>,
-    /// The newest cluster version of the node's program. It is 0 for release 0.2.0.
-    #[serde(default)]
+    /// The newest cluster version of the node's program.
     pub newest_version: u16,
     /// The disks of the cluster that the node takes for failed.
     #[serde(default)]

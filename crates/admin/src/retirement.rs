@@ -62,7 +62,7 @@ impl AdminCall for SalvageRecords {
     const NAME: &str = "salvage-records";
     const TIMEOUT: Duration = CALL_TIMEOUT;
     const IS_REPEATABLE: bool = true;
-    /// Why records may be missing. Release 0.3.0 always replies `None`.
+    /// Why records may be missing.
     type Reply = Option<String>;
 }
 

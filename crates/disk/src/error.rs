@@ -61,7 +61,9 @@ impl DiskError {
 impl From<DecodeError> for DiskError {
     fn from(error: DecodeError) -> Self {
         match error {
-            DecodeError::UnsupportedVersion { .. } => Self::UnsupportedFormat(error.to_string()),
+            DecodeError::UnsupportedVersion { .. } | DecodeError::UnknownField { .. } => {
+                Self::UnsupportedFormat(error.to_string())
+            }
             DecodeError::Malformed { format } => Self::Corrupt(format!("a {format}")),
         }
     }

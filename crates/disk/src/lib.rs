@@ -29,7 +29,9 @@ pub use disk::uploads::{
 };
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};
-pub use format::{Label, LabelV2, ScrubProgress, ShardFooter, UploadFile, parse_upload_name};
+pub use format::{
+    Label, LabelFields, LabelV2, ScrubProgress, ShardFooter, UploadFile, parse_upload_name,
+};
 pub use inventory::Inventory;
 pub use io::{DiskIo, IoClass};
 pub use read_only::ReadOnlyDisk;

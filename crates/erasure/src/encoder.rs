@@ -19,8 +19,6 @@ use crate::{
 /// Shorter chunks are copied, so that a client that sends single bytes cannot inflate the number
 /// of chunks in a segment.
 const MIN_SHARED_CHUNK_SIZE: usize = 8 << 10;
-/// Programs of earlier cluster versions take a block with a cross-checksum for corrupt.
-const CROSS_CHECKSUM_VERSION: u16 = 3;
 
 /// Consecutive bytes of one shard, as chunks for a vectored write.
 ///
@@ -85,9 +83,9 @@ impl PartEncoder {
         }
     }
 
-    /// Writes the format of `cluster_version` instead of the newest.
-    pub fn with_cluster_version(self, cluster_version: u16) -> Self {
-        Self { has_cross_checksums: cluster_version >= CROSS_CHECKSUM_VERSION, ..self }
+    /// With `false`, writes the blocks of releases before 0.3.0, for the tests that read those.
+    pub fn with_cross_checksums(self, has_cross_checksums: bool) -> Self {
+        Self { has_cross_checksums, ..self }
     }
 
     /// Appends `chunk` to the part, and encodes each stripe that it completes while the stripe is

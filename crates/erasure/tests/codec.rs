@@ -35,7 +35,7 @@ fn encode_in_chunks(
     let mut append_segments = |segments: ShardSegments| {
         shards.iter_mut().zip(segments).for_each(|(shard, segment)| shard.extend(segment.concat()));
     };
-    let mut encoder = PartEncoder::new(get_identity()).with_cluster_version(cluster_version);
+    let mut encoder = PartEncoder::new(get_identity()).with_cross_checksums(cluster_version >= 3);
     while !part.is_empty() {
         encoder.push_chunk(part.split_to(get_chunk_size().min(part.len())));
         assert_eq!(encoder.get_segment_length() % STORED_BLOCK_SIZE, 0);

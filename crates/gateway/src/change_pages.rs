@@ -12,7 +12,7 @@ use crate::state::Gateway;
 impl Gateway {
     /// Shortens the log of `key` if that of `record` is too long. A failure only leaves it longer.
     pub(crate) async fn archive_changes(&self, key: &LocatedKey, record: &KeyRecord) {
-        if self.cluster.versions.get_write_version() < 4 || record.create_change_page().is_none() {
+        if record.create_change_page().is_none() {
             return;
         }
         let archive = async {

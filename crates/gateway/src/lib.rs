@@ -14,7 +14,6 @@ mod change_pages;
 mod cluster_records;
 mod completion;
 mod contested_keys;
-mod dates;
 mod deletion;
 mod home;
 mod listing;

@@ -1,7 +1,7 @@
 //! Reads the bucket's settings and the set's time for a swap on a key.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketInfo, SHARED_SECOND_VERSION, WritePolicy};
+use barrow_protocol::records::{BucketInfo, WritePolicy};
 use barrow_types::Timestamp;
 use tokio::time::Instant;
 
@@ -24,9 +24,7 @@ impl PolicyReading {
     ) -> Result<Self, StoreError> {
         let read_clock = async { (key.set.read_time_bounds().await, Instant::now()) };
         let (bucket, (now, read_at)) = futures::join!(bucket, read_clock);
-        let needs_distinct_seconds = key.set.get_write_version() < SHARED_SECOND_VERSION;
-        let policy = WritePolicy { needs_distinct_seconds, ..WritePolicy::new(&bucket?, now?) };
-        Ok(Self { policy, read_at })
+        Ok(Self { policy: WritePolicy::new(&bucket?, now?), read_at })
     }
 
     /// Call this inside the swap.

@@ -171,7 +171,7 @@ impl Put {
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
         let summary = self.summarize_body(part.info.md5, part.info.checksum.clone());
 
-        let manifest = Manifest { key: key.name.clone(), upload_id, parts: vec![part.info] };
+        let manifest = Manifest::new(key.name.clone(), upload_id, vec![part.info]);
         let mut manifest =
             StoredManifest::send_manifest(key, &manifest, part.holders | part.pending);
         // The disks store the manifest meanwhile.

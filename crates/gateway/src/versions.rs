@@ -15,8 +15,6 @@ use crate::state::Gateway;
 
 /// On a contended key, one attempt can wait many seconds for the register, which outdates its view.
 const VIEW_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Earlier cluster versions merge the entries of a long log, so each further one would displace another.
-const ABSENT_DELETION_VERSION: u16 = 4;
 
 /// What a change of one version does besides its swap.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,11 +77,7 @@ impl Gateway {
             };
             let (policy, view) = futures::join!(self.read_unconfirmed_policy(&key), read_view);
             let (policy, view) = (&policy?, &view?);
-            let deleted_id = id.filter(|&id| {
-                kind == ChangeKind::Deletion
-                    && id != VersionId::Null
-                    && key.set.get_write_version() >= ABSENT_DELETION_VERSION
-            });
+            let deleted_id = id.filter(|&id| kind == ChangeKind::Deletion && id != VersionId::Null);
             let swap = |record: &mut KeyRecord| {
                 let absent_id =
                     deleted_id.filter(|_| matches!(record.find_version(id, view), Ok(None)));

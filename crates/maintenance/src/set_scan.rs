@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use barrow_disk::{DiskReport, DiskResult, Space};
 use barrow_protocol::messages::{ListMissingHolders, MissingHolders, MissingHoldersPage};
-use barrow_protocol::reports::{LATE_THRESHOLD, v2};
+use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
 use barrow_types::{
@@ -161,20 +161,7 @@ impl MaintainedReplica {
         let confirmation_age = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
         let fetch_page = async |after: Option<RegisterId>| {
             let call = ListMissingHolders { after, confirmation_age };
-            match self.set.call_member(member, &call).await {
-                Err(error) if error.is_unsupported() => {
-                    // A disk of cluster version 2 cannot confirm its records, so this one does.
-                    let has_records = barrier.is_none()
-                        || after.is_some()
-                        || self.has_peer_all_records(member).await;
-                    let reply =
-                        self.set.call_member(member, &v2::ListMissingHolders { after }).await?;
-                    let mut page = MissingHoldersPage::from(reply.value);
-                    page.is_confirmed &= has_records;
-                    Ok((reply.report, page))
-                }
-                reply => reply.map(|reply| (reply.report, reply.value)),
-            }
+            self.set.call_member(member, &call).await.map(|reply| (reply.report, reply.value))
         };
         let (report, mut merged): (_, MissingHoldersPage) = fetch_page(None).await?;
         let mut page_length = merged.missing_holders.len();
@@ -218,15 +205,5 @@ impl DiskHandler<ListMissingHolders> for MaintainedReplica {
         }
         page.missing_holders = queue.list_missing_holders(call.after, PAGE_SIZE.get());
         Ok(page)
-    }
-}
-
-impl DiskHandler<v2::ListMissingHolders> for MaintainedReplica {
-    async fn handle_call(
-        self: &Arc<Self>,
-        v2::ListMissingHolders { after }: v2::ListMissingHolders,
-    ) -> DiskResult<v2::MissingHoldersPage> {
-        let call = ListMissingHolders { after, confirmation_age: LATE_THRESHOLD };
-        Ok(self.handle_call(call).await?.into())
     }
 }

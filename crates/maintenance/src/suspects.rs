@@ -100,15 +100,7 @@ impl MaintainedReplica {
         &self,
         member: MemberIndex,
     ) -> Result<SuspectedFiles, CallError> {
-        match self.set.call_member(member, &ListSuspectedFiles).await {
-            // A disk before cluster version 4 tells only whether it has any checks to make.
-            Err(error) if error.is_unsupported() => {
-                let (_, page) = self.fetch_queue(member, None).await?;
-                let includes_all = page.has_pending_checks || !page.has_finished_pass;
-                Ok(SuspectedFiles { includes_all, ..SuspectedFiles::default() })
-            }
-            reply => reply.map(|reply| reply.value),
-        }
+        Ok(self.set.call_member(member, &ListSuspectedFiles).await?.value)
     }
 
     /// Removes from the holders in `scan` the suspects whose checks have not ended in time for it, and

@@ -115,7 +115,7 @@ impl Node {
             expansion: expansion.clone(),
         };
         let ask_node = |node| async move {
-            // A node that is down, or of an earlier release, gives no verdict.
+            // A node that is down gives no verdict.
             let Ok(Err(cause)) = self.cluster.call_node(node, call).await else { return Ok(()) };
             Err(JoinError::Unreachable {
                 caller: self.cluster.map.get_node(node).name.clone(),
@@ -134,7 +134,7 @@ impl Node {
         let (set, id) =
             (self.cluster.get_set(DECIDING_SET), ExpansionRecord::get_register_id(number));
         let propose = |record: &mut ExpansionRecord| {
-            record.propose_expansion(expansion, set.get_write_version());
+            record.propose_expansion(expansion);
             Ok(record.expansion.clone())
         };
         let proposed = &set.change_register(id, propose).await?;

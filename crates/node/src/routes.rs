@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use barrow_maintenance::MaintainedReplica;
 use barrow_protocol::messages::*;
-use barrow_protocol::reports;
 use barrow_replica::Replica;
 use barrow_rpc::Service;
 
@@ -35,15 +34,10 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<MaintainedReplica, SummarizeSet>();
     router.add_disk_call::<MaintainedReplica, AssessStop>();
     router.add_disk_call::<MaintainedReplica, ListUploadProgress>();
-    router.add_node_call::<reports::v2::ListDiskStatuses>();
-    router.add_disk_call::<MaintainedReplica, reports::v2::SummarizeSet>();
-    router.add_disk_call::<MaintainedReplica, reports::v2::AssessStop>();
-    router.add_disk_call::<MaintainedReplica, reports::v2::ListMissingHolders>();
 
     router.add_disk_call::<Replica, ExchangeStarts>();
     router.add_disk_call::<Replica, ListVersions>();
     router.add_disk_call::<Replica, ReadCopies>();
-    router.add_disk_call::<Replica, ListOpenUploads>();
     router.add_disk_call::<Replica, ReadStarts>();
     router.add_disk_call::<Replica, ScanOpenUploads>();
     router.add_disk_call::<Replica, ReadInventoryForCatchUp>();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use barrow_maintenance::get_disk_status;
 use barrow_protocol::messages::GetNodeStatus;
-use barrow_protocol::reports::{DiskStatus, JsonReport, NodeStatus, convert_report, v2};
+use barrow_protocol::reports::{DiskStatus, JsonReport, NodeStatus};
 use barrow_replica::NodeHandler;
 use futures::future::join_all;
 
@@ -24,7 +24,6 @@ impl Node {
                 .filter_map(|slot| slot.get_set().get_uncounted_seconds())
                 .max_by_key(|seconds| seconds.unsigned_abs()),
             workers: self.cluster.workers.list_statuses(),
-            has_only_v2_reports: false,
         }
     }
 
@@ -39,11 +38,5 @@ impl NodeHandler<GetNodeStatus> for Node {
         let openings: Vec<_> = self.slots.iter().filter_map(|slot| slot.get_opening()).collect();
         join_all(openings.iter().map(|opening| opening.check_external_changes())).await;
         JsonReport::new(&self.get_status())
-    }
-}
-
-impl NodeHandler<v2::ListDiskStatuses> for Node {
-    async fn handle_call(self: &Arc<Self>, _: v2::ListDiskStatuses) -> Vec<v2::DiskStatus> {
-        convert_report(&self.list_disk_statuses())
     }
 }

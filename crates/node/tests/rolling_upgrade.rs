@@ -172,7 +172,7 @@ fn write_version_rises_after_the_last_upgrade_and_never_falls() {
 
     cluster.restart_node(0, OLD);
     cluster.wait_until("the old program refuses its disks", async || {
-        let is_refused = |reason: &String| reason.contains("cluster version 3 is required");
+        let is_refused = |reason: &String| reason.contains(&format!("version {NEW} is required"));
         let disks = cluster.get_node(0).node.list_disk_statuses();
         disks
             .iter()

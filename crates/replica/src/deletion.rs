@@ -75,7 +75,7 @@ impl Replica {
         let grace_period = self.config.garbage.grace_period;
         loop {
             sleep(self.disk.request_deletion(upload, grace_period)).await;
-            if self.set.get_write_version() >= 4 && self.has_peer_lease(upload).await? {
+            if self.has_peer_lease(upload).await? {
                 sleep(LEASE_POLL_INTERVAL).await;
             } else if self.disk.delete_upload(upload, grace_period).await? == Deletion::Done {
                 return Ok(());

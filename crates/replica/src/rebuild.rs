@@ -44,8 +44,6 @@ impl DiskHandler<LinkRetiredShard> for Replica {
 
 /// Ends the stream of a paused sender, which would keep others from rebuilding the shard.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Before cluster version 4, a sender is silent while it waits for a stalled source or other target.
-const VERSION_3_RECEIVE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Replica {
     async fn receive_rebuilt_shard(
@@ -69,14 +67,10 @@ impl Replica {
             purpose,
         )?;
         self.claims.release_claim(upload, part.number);
-        let receive_timeout = match self.set.get_write_version() {
-            4.. => RECEIVE_TIMEOUT,
-            _ => VERSION_3_RECEIVE_TIMEOUT,
-        };
         let mut length = 0;
         while length < expected_length
             && let Ok(Ok(Some(frame))) =
-                timeout(receive_timeout, stream.receiver.receive_frame()).await
+                timeout(RECEIVE_TIMEOUT, stream.receiver.receive_frame()).await
         {
             length += frame.payload.len() as u64;
             writer.append(frame.payload).await?;

@@ -319,6 +319,7 @@ impl<O: Opening> DiskSlot<O> {
                 cluster_version: ClusterVersion::OLDEST,
                 generation: self.get_set().generation,
                 retirements: self.cluster.get_retirements(),
+                optional: Default::default(),
             }),
         }
     }

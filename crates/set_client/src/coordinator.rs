@@ -72,19 +72,8 @@ impl SetClient {
         member: MemberIndex,
         call: &ReadCoordinatorState,
     ) -> Option<CoordinatorState> {
-        match self.call_member(member, call).await {
-            Ok(reply) => (!self.get_health().failed.contains(member)).then_some(reply.value),
-            // A member of cluster version 2 does the work unless it is slow.
-            Err(error) if error.is_unsupported() => {
-                let is_live = self.has_live_member(MemberSet::from_iter([member])).await;
-                (is_live && !self.get_health().slow.contains(member)).then_some(CoordinatorState {
-                    reachable: MemberSet::ALL,
-                    is_behind: false,
-                    is_failing: false,
-                })
-            }
-            Err(_) => None,
-        }
+        let reply = self.call_member(member, call).await.ok()?;
+        (!self.get_health().failed.contains(member)).then_some(reply.value)
     }
 
     /// Returns whether any of `members` answers this node, serves and completes I/O.

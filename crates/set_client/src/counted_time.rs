@@ -118,9 +118,7 @@ impl SetClient {
     /// The members' counts are later than the register, unless all of them have restarted since.
     async fn merge_member_times(&self) {
         let polled_at = self.clock.lock().members_polled_at;
-        if self.get_write_version() >= 4
-            && polled_at.is_none_or(|it| it.elapsed() >= MEMBER_POLL_INTERVAL)
-        {
+        if polled_at.is_none_or(|it| it.elapsed() >= MEMBER_POLL_INTERVAL) {
             for (_, reply) in self.poll_members(&ReadCountedTime, |_| false).await {
                 self.merge_counted_time(reply.value);
             }

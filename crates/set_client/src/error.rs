@@ -19,10 +19,3 @@ pub enum CallError {
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
-
-impl CallError {
-    /// Returns whether the peer runs a program that lacks the message.
-    pub fn is_unsupported(&self) -> bool {
-        matches!(self, Self::Rejected(Rejection::Unsupported))
-    }
-}

@@ -9,13 +9,9 @@
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{EXPIRY_REGISTER, ExpiryBatch, ExpiryRecord, KeyRecord};
 use barrow_types::mark_rare_branch;
-use barrow_types::version::ClusterVersion;
 use futures::future::try_join_all;
 
 use crate::client::SetClient;
-
-/// The first version whose key records store a fence count.
-const FENCE_VERSION: ClusterVersion = ClusterVersion { required: 4, write: 4 };
 
 impl SetClient {
     /// Runs `expiries`, which may only change the keys of `batch`, while that is stored.
@@ -24,9 +20,6 @@ impl SetClient {
         batch: &ExpiryBatch,
         expiries: impl Future<Output = Result<(), E>>,
     ) -> Result<(), E> {
-        if self.get_write_version() < FENCE_VERSION.write {
-            return expiries.await;
-        }
         let store = |it: &mut ExpiryRecord| Ok(it.running.get_or_insert(batch.clone()).clone());
         while let running = self.change_register(EXPIRY_REGISTER, store).await?
             && running != *batch
@@ -44,8 +37,6 @@ impl SetClient {
         let ExpiryRecord { running } = self.read_register(EXPIRY_REGISTER).await?;
         let Some(batch) = running.filter(|batch| batch.bucket == bucket) else { return Ok(()) };
         mark_rare_branch!("a change of a bucket cancels running expiries");
-        // The batch proves that version, of which this node may not have heard yet.
-        _ = self.get_versions().merge_version(FENCE_VERSION);
         self.cancel_expiry_batch(&batch).await
     }
 

@@ -132,7 +132,7 @@ impl PeerClocks {
         let (requested_at, local) = (Instant::now(), self.environment.get_timestamp());
         let has_tie = find_median(&self.state.lock().list_times(local)).is_err();
         let mut tie_breaker = None;
-        if has_tie && set.get_write_version() >= 4 {
+        if has_tie {
             let peers = Vec::from_iter(self.state.lock().readings.keys().copied());
             let own_time = self.get_agreed_time().max(set.get_counted_time().time);
             let calls = peers.into_iter().map(|node| cluster.call_node(node, &ReadAgreedTime));

@@ -85,9 +85,7 @@ impl SetClient {
         let (revisions, error) = self.store_updates(key, updates, get_time).await;
         self.evict_updates(register, &revisions).await?;
         let Some(error) = error else { return Ok(()) };
-        if self.get_write_version() >= 3
-            && updates.iter().any(|update| record.find_commit_time(update).is_none())
-        {
+        if updates.iter().any(|update| record.find_commit_time(update).is_none()) {
             mark_rare_branch!("a key's record dates an update whose flush has failed");
             let record_time = |latest: &mut KeyRecord| {
                 latest.record_commit_time(record.get_last_revision(), now);

@@ -1,6 +1,9 @@
 //! The encoding of stored records: one version byte, then the value in postcard.
 //!
-//! postcard has no optional fields, so a change to a released type is a new version:
+//! A record that has [optional fields](crate::optional_fields) sets the highest bit of the version
+//! byte, and appends them to the value. Prefer those to a new version.
+//!
+//! postcard names no fields, so any other change to a released type is a new version:
 //!
 //! 1. Copy the released type, and the types in it that change, to a `v1`, `v2`, ... module.
 //! 2. Raise [`Versioned::FORMAT_VERSION`] and implement `From` for the copy.
@@ -12,12 +15,19 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::optional_fields::{OptionalFields, TaggedValues};
+
+/// Makes the version byte unknown to programs that cannot read optional fields.
+const OPTIONAL_FIELDS_FLAG: u8 = 0x80;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error(
         "{format} has format version {actual}, but this program reads up to version {supported}"
     )]
     UnsupportedVersion { format: &'static str, actual: u8, supported: u8 },
+    #[error("{format} has an optional field with tag {tag}, which this program does not know")]
+    UnknownField { format: &'static str, tag: u16 },
     #[error("{format} is malformed")]
     Malformed { format: &'static str },
 }
@@ -30,8 +40,18 @@ pub trait Versioned: Serialize + DeserializeOwned {
     const FORMAT_NAME: &str;
     const FORMAT_VERSION: u8;
 
+    /// A type with optional fields keeps them in a `#[serde(skip)]` member, which it returns here and
+    /// in [`Self::get_optional_fields_mut`]. Messages must contain such a record as its encoded bytes.
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        None
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        None
+    }
+
     fn to_bytes(&self) -> Bytes {
-        encode_value(&(Self::FORMAT_VERSION, self))
+        encode_current_version(self)
     }
 
     /// Decodes a record of a version below `FORMAT_VERSION`, by calling [`migrate_from`].
@@ -42,11 +62,26 @@ pub trait Versioned: Serialize + DeserializeOwned {
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (format, supported) = (Self::FORMAT_NAME, Self::FORMAT_VERSION);
         let (&actual, body) = bytes.split_first().ok_or(DecodeError::Malformed { format })?;
+        let unsupported = DecodeError::UnsupportedVersion { format, actual, supported };
+        if actual == supported | OPTIONAL_FIELDS_FLAG {
+            let (mut record, values): (Self, TaggedValues) = decode_value(format, body)?;
+            let fields = record.get_optional_fields_mut().ok_or(unsupported)?;
+            return fields.set_tagged_values(format, &values).map(|()| record);
+        }
         match actual.cmp(&supported) {
             Ordering::Less => Self::decode_previous(bytes),
             Ordering::Equal => decode_value(format, body),
-            Ordering::Greater => Err(DecodeError::UnsupportedVersion { format, actual, supported }),
+            Ordering::Greater => Err(unsupported),
         }
+    }
+}
+
+/// The default of [`Versioned::to_bytes`].
+pub fn encode_current_version<R: Versioned>(record: &R) -> Bytes {
+    let values = record.get_optional_fields().map(OptionalFields::to_tagged_values);
+    match values.filter(|values| !values.is_empty()) {
+        Some(values) => encode_value(&(R::FORMAT_VERSION | OPTIONAL_FIELDS_FLAG, record, values)),
+        None => encode_value(&(R::FORMAT_VERSION, record)),
     }
 }
 

@@ -1,10 +1,9 @@
 //! The cluster version, which makes upgrades rolling.
 //!
 //! One number covers the node-to-node protocol and all stored formats. A release that changes any
-//! of them raises [`NEWEST_VERSION`], and uses the change only once
-//! [`NodeVersions::get_write_version`] has reached that number. Until then it sends the old
-//! messages and leaves the new fields of a record unset. A record without them is encoded in its
-//! previous version, so a node that learns late of the write version drops no field.
+//! of them raises [`NEWEST_VERSION`] and names each change as a [`Feature`]. A node uses a feature
+//! only once [`NodeVersions::has_feature`] returns true. Until then, it sends only messages and
+//! records that the previous release understands.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
@@ -12,9 +11,24 @@ use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-/// The oldest version that this program can write and speak. It reads stored data of version 1.
-pub const OLDEST_VERSION: u16 = 2;
-pub const NEWEST_VERSION: u16 = 4;
+/// The version of the previous release. This program reads the stored data of all earlier versions,
+/// but neither writes those formats nor connects to their programs.
+pub const OLDEST_VERSION: u16 = 4;
+pub const NEWEST_VERSION: u16 = 5;
+
+/// A message, stored format or rule that the programs of [`OLDEST_VERSION`] do not understand.
+///
+/// Once `OLDEST_VERSION` reaches the version of a feature, delete the feature and the code that runs
+/// without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Feature {
+    first_version: u16,
+}
+
+impl Feature {
+    /// A record or part may have [optional fields](crate::optional_fields).
+    pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
+}
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +41,10 @@ pub struct ClusterVersion {
 
 impl ClusterVersion {
     pub const OLDEST: Self = Self { required: OLDEST_VERSION, write: OLDEST_VERSION };
+
+    pub fn has_feature(self, feature: Feature) -> bool {
+        self.write >= feature.first_version
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,6 +89,12 @@ impl NodeVersions {
     /// Returns a version that every node in any quorum can read, now and later.
     pub fn get_write_version(&self) -> u16 {
         self.write.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether this node may use `feature`. The result never changes back to false, but
+    /// other nodes may already use the feature while it is still false here.
+    pub fn has_feature(&self, feature: Feature) -> bool {
+        self.get_cluster_version().has_feature(feature)
     }
 
     pub fn get_cluster_version(&self) -> ClusterVersion {
@@ -133,6 +157,15 @@ mod tests {
         versions.merge_version(ClusterVersion::OLDEST).unwrap();
         assert_eq!(versions.get_cluster_version(), RAISED);
         assert!(!versions.accepts_peer(OLDEST_VERSION));
+    }
+
+    #[test]
+    fn feature_needs_the_write_version() {
+        let versions = NodeVersions::default();
+        versions.merge_version(ClusterVersion { write: OLDEST_VERSION, ..RAISED }).unwrap();
+        assert!(!versions.has_feature(Feature::OPTIONAL_FIELDS));
+        versions.merge_version(RAISED).unwrap();
+        assert!(versions.has_feature(Feature::OPTIONAL_FIELDS));
     }
 
     #[test]

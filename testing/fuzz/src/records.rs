@@ -21,8 +21,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
     let mut bucket = BucketRecord::default();
     bucket.create_bucket(&key.bucket, "owner", Timestamp(1), &Default::default());
     let key_record = create_key_record(&key);
-    let manifest =
-        Manifest { key, upload_id: footer.upload.id, parts: vec![footer.part.clone(); 2] };
+    let manifest = Manifest::new(key, footer.upload.id, vec![footer.part.clone(); 2]);
     let map = create_map().to_bytes();
     [manifest.to_bytes(), key_record.to_bytes(), bucket.to_bytes(), footer.to_bytes(), map]
         .map(Vec::from)

@@ -16,7 +16,6 @@ mod scrub_wait;
 mod status;
 mod stop_check;
 mod usage;
-mod v2_reports;
 
 use std::process::ExitCode;
 use std::time::SystemTime;

@@ -1,6 +1,6 @@
 //! `barrow admin reset-set`, `confirm-records` and `erase-retired`.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use barrow_admin::retirement::{ConfirmRecords, EraseRetired, ResetSet};
 use barrow_types::SetId;
 
@@ -8,12 +8,7 @@ use super::AdminClient;
 use super::output::{escape_name, summarize_first_lines};
 
 pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
-    let report = match client.call_newest_node(&ResetSet { set }).await {
-        Err(error) if error.to_string().contains("missing field `set`") => {
-            bail!("a node runs release 0.2.0; finish the upgrade first");
-        }
-        report => report?,
-    };
+    let report = client.call_newest_node(&ResetSet { set }).await?;
     for other in &report.awaited_sets {
         println!(
             "Set {0} is retired, but does not serve yet, because set {1} needs a reset too. Reset it, \

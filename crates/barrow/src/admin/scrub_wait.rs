@@ -23,7 +23,6 @@ struct DiskPass {
     /// The passes that may have started before the command. `None` until the disk was seen working.
     earlier_passes: Option<[Option<u64>; 2]>,
     request_count: usize,
-    is_on_older_node: bool,
     last_working_at: Instant,
 }
 
@@ -38,7 +37,6 @@ impl PassTracker {
             state: PassState::Pending,
             earlier_passes: None,
             request_count: 0,
-            is_on_older_node: false,
             last_working_at: Instant::now(),
         });
         if pass.state != PassState::Verified {
@@ -50,11 +48,7 @@ impl PassTracker {
 
     pub fn list_unverified_disks(&self) -> Vec<String> {
         let unverified = self.0.iter().filter(|(_, pass)| pass.state != PassState::Verified);
-        let describe_disk = |(id, pass): (&String, &DiskPass)| match pass.is_on_older_node {
-            true => format!("{id} (a node before 0.4.0 cannot confirm its pass)"),
-            false => id.clone(),
-        };
-        unverified.map(describe_disk).collect()
+        unverified.map(|(id, _)| id.clone()).collect()
     }
 }
 
@@ -66,17 +60,14 @@ impl DiskPass {
         }
         self.last_working_at = Instant::now();
         let scrub = disk.scrub;
-        self.is_on_older_node = !scrub.has_pass_ids;
         let earlier = *self.earlier_passes.get_or_insert([scrub.started_pass, scrub.verified_pass]);
         let is_new = |pass: Option<u64>| pass.is_some() && !earlier.contains(&pass);
-        let is_running = scrub.is_requested
-            || (scrub.is_running && (is_new(scrub.started_pass) || !scrub.has_pass_ids));
-        let max_request_count = if scrub.has_pass_ids { MAX_REQUEST_COUNT } else { 1 };
+        let is_running = scrub.is_requested || (scrub.is_running && is_new(scrub.started_pass));
         if is_new(scrub.verified_pass) {
             PassState::Verified
         } else if is_running && self.request_count > 0 {
             PassState::Pending
-        } else if self.request_count < max_request_count {
+        } else if self.request_count < MAX_REQUEST_COUNT {
             PassState::NeedsRequest
         } else {
             PassState::Abandoned

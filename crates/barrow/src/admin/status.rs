@@ -19,7 +19,6 @@ use console::style;
 use futures::future::{TryFutureExt, join_all};
 use serde::Serialize;
 use serde_json::json;
-use tokio::time::Instant;
 
 use super::AdminClient;
 use super::output::{
@@ -28,7 +27,6 @@ use super::output::{
 };
 use super::problems::{Headline, Problem, Severity, create_headline, list_problems};
 use super::usage::{describe_buckets, sum_bucket_usages};
-use super::v2_reports::{has_v2_report, wait_until_parts_counted};
 
 #[derive(Serialize)]
 pub struct StatusReport {
@@ -83,14 +81,7 @@ pub async fn fetch_status(client: &AdminClient, call: &GetClusterStatus) -> Resu
 
 /// Returns a status that covers everything that was acknowledged before the call.
 pub async fn fetch_verdict(client: &AdminClient) -> Result<StatusReport> {
-    let (barrier, call) = (Instant::now(), GetClusterStatus::default());
-    let report = fetch_status(client, &call).await?;
-    if report.cluster.health != Health::Healthy || !has_v2_report(&report.cluster, &report.gateways)
-    {
-        return Ok(report);
-    }
-    wait_until_parts_counted(client, barrier).await?;
-    fetch_status(client, &call).await
+    fetch_status(client, &GetClusterStatus::default()).await
 }
 
 pub async fn print_status(client: &AdminClient, is_json: bool) -> Result<ExitCode> {

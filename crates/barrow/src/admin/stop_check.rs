@@ -14,7 +14,6 @@ use clap::{Args, value_parser};
 use tokio::time::{Instant, sleep};
 
 use super::output::{print_report, summarize_lines};
-use super::v2_reports::fetch_fewest_holders;
 use super::{AdminClient, ReportArguments, has_settled};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,7 +55,7 @@ pub async fn print_stop_check(arguments: CanStopArguments) -> Result<ExitCode> {
     let started_at = Instant::now();
     let (mut printed_reasons, mut next_print_at) = (Vec::new(), started_at);
     loop {
-        let result = check_stop(&client, &call, &restarted_nodes, started_at).await;
+        let result = check_stop(&client, &call, &restarted_nodes).await;
         let reasons = match &result {
             Ok(check) => check.reasons.clone(),
             Err(error) => vec![format!("{error:#}")],
@@ -88,7 +87,6 @@ async fn check_stop(
     client: &AdminClient,
     call: &CheckStop,
     restarted_nodes: &[NodeId],
-    started_at: Instant,
 ) -> Result<StopCheck> {
     let mut reasons = Vec::new();
     for &node in restarted_nodes {
@@ -97,19 +95,7 @@ async fn check_stop(
             Err(error) => reasons.push(format!("{error:#}")),
         }
     }
-    let mut check = client.call_cluster(call).await?;
-    let min_holders = call.min_holders.unwrap_or(WRITE_QUORUM);
-    if check.can_stop && check.fewest_holders.is_none() && min_holders > READ_QUORUM {
-        let count = fetch_fewest_holders(client, &call.nodes, started_at).await?;
-        // That may have waited, so the first answer is outdated.
-        check = client.call_cluster(call).await?;
-        let count = count.min(check.remaining_disk_count);
-        check.fewest_holders = Some(count);
-        if count < min_holders {
-            reasons
-                .push(format!("some data may keep only {count} live holders, not {min_holders}"));
-        }
-    }
+    let check = client.call_cluster(call).await?;
     reasons.extend(check.reasons);
     Ok(StopCheck { can_stop: reasons.is_empty(), reasons, ..check })
 }

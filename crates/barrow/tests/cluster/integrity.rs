@@ -90,7 +90,7 @@ impl Fixture {
     fn overwrite_shards(&self, content: Content, cluster_version: u16) -> Result<()> {
         let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&self.shards[0].1)?;
         let identity = PartIdentity::new(upload.id, part.number, part.version);
-        let mut encoder = PartEncoder::new(identity).with_cluster_version(cluster_version);
+        let mut encoder = PartEncoder::new(identity).with_cross_checksums(cluster_version >= 3);
         encoder.push_chunk(content.to_bytes());
         for ((path, _), segment) in self.shards.iter().zip(encoder.finish()) {
             let blocks = segment.concat();
@@ -247,7 +247,7 @@ async fn errors_that_cancel_in_the_only_spare_shard_are_not_served() -> Result<(
     fixture.cluster.kill_nodes((9..12).map(|index| fixture.find_node(index))).await?;
 
     let identity = PartIdentity::new(upload.id, part.number, part.version);
-    let mut encoder = PartEncoder::new(identity).with_cluster_version(2);
+    let mut encoder = PartEncoder::new(identity).with_cross_checksums(false);
     encoder.push_chunk(wrong_body.into());
     let segments = encoder.finish();
     for index in [1, 2] {
@@ -297,7 +297,7 @@ async fn three_wrong_shards_that_agree_with_seven_old_ones_are_not_served() -> R
     wrong_body[STRIPE_SIZE] ^= 1;
     let ShardFooter { upload, part, .. } = ShardFooter::from_file_tail(&fixture.shards[0].1)?;
     let identity = PartIdentity::new(upload.id, part.number, part.version);
-    let mut encoder = PartEncoder::new(identity).with_cluster_version(2);
+    let mut encoder = PartEncoder::new(identity).with_cross_checksums(false);
     encoder.push_chunk(wrong_body.into());
     let segments = encoder.finish();
     let nodes = [0, 8, 9].map(|index| fixture.find_node(index));

@@ -36,7 +36,6 @@ mod s3_api;
 mod salvage;
 mod salvage_changes;
 mod salvage_damage;
-mod salvage_of_release_0_2_0;
 mod salvage_order;
 mod scrub_control;
 mod second_format;

@@ -6,5 +6,5 @@ mod records;
 pub use names::*;
 pub(crate) use records::v1;
 pub use records::v2::Label as LabelV2;
-pub use records::{Label, ScrubProgress, ShardFooter};
+pub use records::{Label, LabelFields, ScrubProgress, ShardFooter};
 pub(crate) use records::{decode_sealed, encode_sealed};

@@ -6,7 +6,8 @@ pub(crate) mod v2;
 
 use barrow_buffer::ALIGNMENT;
 use barrow_erasure::PartLayout;
-use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
+use barrow_types::encoding::{DecodeError, Versioned, encode_current_version, migrate_from};
+use barrow_types::optional_fields::OptionalFields;
 use barrow_types::version::ClusterVersion;
 use barrow_types::{
     DiskId, Incarnation, MemberIndex, PartInfo, Retirements, SetGeneration, Timestamp, UploadRef,
@@ -33,15 +34,36 @@ pub struct Label {
     pub generation: SetGeneration,
     /// Those of all sets, as far as the disk's node knew them.
     pub retirements: Retirements,
+    #[serde(skip)]
+    pub optional: LabelFields,
+}
+
+barrow_types::optional_fields! {
+    /// The fields that the label has gained since its last format version.
+    #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+    pub struct LabelFields {}
 }
 
 impl Versioned for Label {
     const FORMAT_NAME: &str = "disk label";
     const FORMAT_VERSION: u8 = 3;
 
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(&self.optional)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(&mut self.optional)
+    }
+
+    /// Keeps version 2 where that suffices. Converting it needs a free block, so a full disk with
+    /// such a label could not open.
     fn to_bytes(&self) -> Bytes {
-        if !self.retirements.is_empty() || self.generation != SetGeneration::FIRST {
-            return encode_value(&(Self::FORMAT_VERSION, self));
+        if !self.retirements.is_empty()
+            || self.generation != SetGeneration::FIRST
+            || self.optional != LabelFields::default()
+        {
+            return encode_current_version(self);
         }
         let Self { disk, member, incarnation, cluster_map, cluster_version, .. } = self.clone();
         v2::Label { disk, member, incarnation, cluster_map, cluster_version }.to_bytes()

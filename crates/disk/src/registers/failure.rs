@@ -41,7 +41,9 @@ impl From<DecodeError> for Failure {
     fn from(error: DecodeError) -> Self {
         Self(match error {
             // The data of a newer program is intact, and must not be set aside.
-            DecodeError::UnsupportedVersion { .. } => error.into(),
+            DecodeError::UnsupportedVersion { .. } | DecodeError::UnknownField { .. } => {
+                error.into()
+            }
             DecodeError::Malformed { .. } => create_corruption_error(error),
         })
     }

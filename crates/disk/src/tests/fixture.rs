@@ -192,6 +192,7 @@ pub fn create_label() -> Label {
         incarnation: Incarnation(5),
         cluster_map: "map".into(),
         cluster_version: version::ClusterVersion::OLDEST,
+        optional: Default::default(),
     }
 }
 

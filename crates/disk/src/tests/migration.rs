@@ -223,7 +223,7 @@ async fn disk_without_a_free_block_migrates_its_label_and_votes() {
 #[tokio::test]
 async fn cluster_version_is_stored_in_the_label() {
     let fixture = Fixture::new().await;
-    let cluster_version = ClusterVersion { required: 4, write: 3 };
+    let cluster_version = ClusterVersion { required: 5, write: 4 };
     fixture.disk.update_label(cluster_version, Default::default()).await.unwrap();
     assert_eq!(fixture.disk.get_cluster_version(), Some(cluster_version));
     let expected = VolumeContents::Labelled(Label { cluster_version, ..create_label() });

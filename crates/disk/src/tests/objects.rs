@@ -11,7 +11,7 @@ use crate::*;
 const HOUR: Duration = Duration::from_hours(1);
 
 fn create_manifest(parts: &[PartInfo]) -> Manifest {
-    Manifest { key: ObjectKey::new("bucket", "key"), upload_id: UPLOAD.id, parts: parts.to_vec() }
+    Manifest::new(ObjectKey::new("bucket", "key"), UPLOAD.id, parts.to_vec())
 }
 
 #[tokio::test]

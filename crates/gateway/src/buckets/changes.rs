@@ -3,7 +3,6 @@
 //! The record holds all that is needed to finish a change, so its own request, the next request and
 //! the replicator all take the same steps.
 
-use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
@@ -11,7 +10,7 @@ use barrow_protocol::records::{
     BucketChange, BucketError, BucketInfo, BucketRecord, BucketSettings, Invocation,
 };
 use barrow_set_client::Retry;
-use barrow_types::{RegisterId, mark_rare_branch};
+use barrow_types::mark_rare_branch;
 use futures::future::{join_all, try_join_all};
 
 use super::LocatedBucket;
@@ -19,8 +18,6 @@ use super::signing_order::BucketCall;
 use crate::state::Gateway;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
-/// The cluster version whose records can hold a pending change.
-const PENDING_CHANGE_VERSION: u16 = 3;
 
 impl Gateway {
     /// Applies `change` to the current settings, which stay as they are if it fails. It may be
@@ -84,10 +81,7 @@ impl LocatedBucket<'_> {
                     return Err(StoreError::OutcomeUnknown);
                 }
             }
-            // Only a node that writes the later version can have named the record.
-            let must_freeze = record.get_changed_name().is_none()
-                && self.gateway.cluster.versions.get_write_version() < PENDING_CHANGE_VERSION;
-            if !record.has_invocation(invocation) && !must_freeze {
+            if !record.has_invocation(invocation) {
                 record = self.finish_change(record).await?;
             }
             if !record.has_invocation(invocation) {
@@ -97,14 +91,6 @@ impl LocatedBucket<'_> {
                 Box::pin(self.gateway.check_bucket_order(&self.name, signature)).await?;
                 match decision {
                     Err(refusal) if !is_repeatable => return Err(refusal.into()),
-                    _ if must_freeze => {
-                        // The log of version 2 has 16 entries, which the calls of clients need.
-                        let logged = is_repeatable.then_some(invocation);
-                        match self.run_frozen_change(record, logged, decision).await? {
-                            Break(()) => return Ok(()),
-                            Continue(stored) => record = stored,
-                        }
-                    }
                     _ => record = self.begin_change(&record, invocation, decision).await?,
                 }
             }
@@ -114,47 +100,6 @@ impl LocatedBucket<'_> {
                 return Ok(answer?);
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;
-        }
-    }
-
-    /// Like [`Self::begin_change`], but as release 0.2.0 does it, so the change ends here too.
-    /// A change without an `invocation` logs no answer, and returns `Break` once every set has it.
-    async fn run_frozen_change(
-        &self,
-        record: BucketRecord,
-        invocation: Option<Invocation>,
-        decision: Result<BucketChange, BucketError>,
-    ) -> Result<ControlFlow<(), BucketRecord>, StoreError> {
-        let mut frozen = record.clone();
-        if let Ok(change) = &decision {
-            mark_rare_branch!("a bucket is changed during an upgrade");
-            self.gateway.store_on_sets(&self.active_sets, &self.name, &record).await?;
-            frozen.freeze_bucket(change);
-            let freeze = |stored: &mut BucketRecord| {
-                if *stored == record {
-                    stored.clone_from(&frozen);
-                }
-            };
-            let stored = self.change_home(freeze).await?;
-            if stored != frozen || self.gateway.commit_record(&self.name, &frozen).await? != frozen
-            {
-                return Ok(Continue(stored));
-            }
-            if change.is_deletion() && !self.fence_writers().await? {
-                return self.finish_change(frozen).await.map(Continue);
-            }
-        }
-        let end_change = |it: &mut BucketRecord| {
-            Ok((it.end_frozen_change(frozen.get_revision(), invocation, &decision), it.clone()))
-        };
-        let (has_ended, record) =
-            self.home.change_register(RegisterId::for_bucket(&self.name), end_change).await?;
-        if !has_ended || invocation.is_some() {
-            return Ok(Continue(record));
-        }
-        match self.gateway.commit_record(&self.name, &record).await {
-            Ok(it) if it.get_home_generation() == record.get_home_generation() => Ok(Break(())),
-            _ => Err(StoreError::OutcomeUnknown),
         }
     }
 

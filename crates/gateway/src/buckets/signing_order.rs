@@ -45,7 +45,6 @@ impl Gateway {
         name: &str,
         signature: Option<BucketSignature>,
     ) -> Result<(), StoreError> {
-        let signature = signature.filter(|_| self.cluster.versions.get_write_version() >= 4);
         let Some(BucketSignature { times, arrival, change_digest }) = signature else {
             return Ok(());
         };

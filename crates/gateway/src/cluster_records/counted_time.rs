@@ -6,17 +6,14 @@
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, CLOCK_REGISTER, ClockRecord, decode_record};
 use barrow_set_client::SetClient;
-use barrow_types::{SET_SIZE, Timestamp};
+use barrow_types::Timestamp;
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
 use super::ClusterRecord;
 use super::disks::{RecordDisk, list_set_names};
 use crate::state::Gateway;
-
-/// The first cluster version whose programs count time.
-const COUNTED_TIME_VERSION: u16 = 3;
 
 impl Gateway {
     /// Stores a counted time on `set`, unless it has one. Returns false if no source has a time yet.
@@ -34,8 +31,6 @@ impl Gateway {
             time
         } else if let Some(time) = read_surviving_time(survivors).await? {
             time
-        } else if self.is_served_by_release_without_counting(set).await {
-            set.read_clock().await?
         } else if let Some(time) = self.find_latest_timed_bucket(set).await? {
             time
         } else if self.is_original_set(set) {
@@ -44,13 +39,6 @@ impl Gateway {
             return Ok(false);
         };
         set.start_counted_time(time).await.map(|()| true)
-    }
-
-    /// Returns whether most members run release 0.2.0, which already deletes by their wall clocks.
-    async fn is_served_by_release_without_counting(&self, set: &SetClient) -> bool {
-        let reports = join_all(set.disks.map(|disk| self.cluster.exchange_version(disk.node)));
-        let reports = reports.await.into_iter().flatten();
-        reports.filter(|report| report.newest < COUNTED_TIME_VERSION).count() > SET_SIZE / 2
     }
 
     /// Returns the latest creation time of a bucket with object lock or a lifecycle rule.

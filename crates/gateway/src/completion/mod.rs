@@ -45,9 +45,7 @@ impl Gateway {
             _ = sender.send(completion.run_request().await)
         }));
         let result = receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown));
-        let published = self.verify_storage_full(result, 0, WriteKind::Other).await?;
-        self.wait_for_date(published.modified).await;
-        Ok(published)
+        self.verify_storage_full(result, 0, WriteKind::Other).await
     }
 }
 
@@ -213,7 +211,7 @@ impl Completion {
             if let Some(&number) = key.set.find_undecodable_parts(upload, &parts).await?.first() {
                 return Err(StoreError::InvalidPart { number, defect: PartDefect::Lost });
             }
-            let manifest = Manifest { key: request.key.clone(), upload_id: upload.id, parts };
+            let manifest = Manifest::new(request.key.clone(), upload.id, parts);
             let respondents = resolved.respondents.get_members();
             if let Some(permit) =
                 primary_permit.take_if(|_| search.needs_rebuilds(&selected, respondents))

@@ -86,11 +86,6 @@ impl Administration {
             let (known, states) = self.read_format_states(&sets, &open_counts).await;
             states.iter().try_for_each(|(set, state)| state.require_disks(set, WRITE_QUORUM))?;
             let generation = match known.find_unfinished_format() {
-                // Tests and the simulation run this code as an older program too.
-                _ if cluster.versions.get_newest_version() < 4 => {
-                    cluster.raise_version(Duration::ZERO).await?;
-                    break (states, true);
-                }
                 unfinished if states.iter().any(|(_, state)| !state.formatted.is_empty()) => {
                     break (states, unfinished.is_some());
                 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use barrow_disk::DiskState;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::Ping;
-use barrow_protocol::reports::NodeStatus;
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{MemberSet, SET_SIZE};
 use futures::StreamExt;
@@ -42,13 +41,6 @@ impl<'a> Reporters<'a> {
 
     pub async fn from_pings(set: &'a SetClient) -> Self {
         Self::new(set, read_states(set, MemberSet::ALL).await)
-    }
-
-    /// A report of cluster version 2 proves less, so it replaces a current one only if no candidate
-    /// can make that, and never because calls have failed. `nodes` is indexed by node id.
-    pub fn needs_v2_report(&self, nodes: &[NodeStatus]) -> bool {
-        let mut disks = self.candidates.iter().map(|member| self.set.disks[member]);
-        disks.all(|disk| nodes[disk.node.0 as usize].has_only_v2_reports)
     }
 
     /// Asks for a report that waits for the members passed to `create_call`. The call starts again

@@ -8,7 +8,7 @@ use barrow_protocol::messages::{Barrier, GetNodeStatus, SetSummary, SummarizeSet
 use barrow_protocol::records::DECIDING_SET;
 use barrow_protocol::reports::{
     ClusterStatus, ConfigurationStatus, DiskStatus, Health, HolderHistogram, JsonReport,
-    LATE_THRESHOLD, NodeStatus, RepairStatus, SetStatus, convert_report, v2,
+    LATE_THRESHOLD, NodeStatus, RepairStatus, SetStatus,
 };
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{MemberSet, NodeId, SET_SIZE, SetId, WRITE_QUORUM};
@@ -105,18 +105,7 @@ impl Administration {
     }
 
     async fn fetch_node_status(&self, node: NodeId) -> Result<NodeStatus, CallError> {
-        match self.cluster.call_node(node, &GetNodeStatus).await {
-            Err(error) if error.is_unsupported() => {
-                let disks = self.cluster.call_node(node, &v2::ListDiskStatuses).await?;
-                let mut disks: Vec<DiskStatus> = convert_report(&disks);
-                for disk in &mut disks {
-                    disk.is_behind = disk.lagging_registers > 0;
-                    disk.is_unchecked = disk.repair.is_auditing;
-                }
-                Ok(NodeStatus { disks, has_only_v2_reports: true, ..NodeStatus::default() })
-            }
-            reply => Ok(reply?.decode_report()?),
-        }
+        Ok(self.cluster.call_node(node, &GetNodeStatus).await?.decode_report()?)
     }
 }
 
@@ -200,7 +189,7 @@ async fn update_summary(
         SummarizeSet { members, barrier }
     };
     let reporters = Reporters { expected_count, ..Reporters::new(set, states) };
-    let mut summary = fetch_summary(reporters, nodes, create_call).await;
+    let mut summary = fetch_summary(reporters, create_call).await;
     if !is_intact {
         // A check that has ended since may have discarded a shard that the summary counts.
         summary.status.health = summary.status.health.max(Health::Degraded);
@@ -210,7 +199,6 @@ async fn update_summary(
 
 async fn fetch_summary(
     reporters: Reporters<'_>,
-    nodes: &[NodeStatus],
     create_call: impl Fn(MemberSet) -> SummarizeSet,
 ) -> SetSummary {
     let decode_summary = |reply: JsonReport<SetSummary>| {
@@ -219,19 +207,10 @@ async fn fetch_summary(
             if summary.is_view_complete { summary.status.live_disk_count } else { 0 };
         Some((summary, member_count))
     };
-    let convert_status = |status: SetStatus| {
+    let report = reporters.request_report(create_call, decode_summary).await;
+    report.map(|(summary, _)| summary).unwrap_or_else(|| {
+        let status = create_set_status(reporters.set);
         let expected_health = status.health;
         SetSummary { status, expected_health, awaited_uploads: None, is_view_complete: false }
-    };
-    let decode_status = |reply: v2::SetStatus| {
-        let status: SetStatus = convert_report(&reply);
-        let member_count = status.live_disk_count;
-        Some((convert_status(status), member_count))
-    };
-    let report = if reporters.needs_v2_report(nodes) {
-        reporters.request_report(|members| v2::SummarizeSet { members }, decode_status).await
-    } else {
-        reporters.request_report(create_call, decode_summary).await
-    };
-    report.map_or_else(|| convert_status(create_set_status(reporters.set)), |report| report.0)
+    })
 }

@@ -2,7 +2,7 @@
 
 use barrow_disk::DiskState;
 use barrow_protocol::messages::{AssessStop, StopImpact};
-use barrow_protocol::reports::{DiskStatus, NodeStatus, convert_report, v2};
+use barrow_protocol::reports::{DiskStatus, NodeStatus};
 use barrow_set_client::SetClient;
 use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
 use futures::future::join_all;
@@ -17,7 +17,7 @@ pub struct StopCheck {
     /// The fewest serving disks that a set of the nodes would keep.
     pub remaining_disk_count: usize,
     /// The fewest live holders that an object or part would keep, unless it is lost. `None` if a set
-    /// did not tell, which one of cluster version 2 never does.
+    /// did not tell.
     pub fewest_holders: Option<usize>,
     /// Why the nodes cannot stop.
     pub reasons: Vec<String>,
@@ -80,7 +80,7 @@ async fn check_set(
         let reporters = Reporters { set, candidates: serving, unresponsive, expected_count };
         // Their files may have vanished, so the data must not depend on them either.
         let unwatched = select_members(|disk| disk.watch_error.is_some()) - stopping;
-        match fetch_impact(reporters, nodes, stopping | unwatched, min_holders).await {
+        match fetch_impact(reporters, stopping | unwatched, min_holders).await {
             Some(impact) => {
                 fewest_holders = impact.fewest_holders;
                 describe_impact(impact, min_holders)
@@ -105,7 +105,6 @@ fn describe_cause(set: &SetClient, state: &str, members: MemberSet) -> String {
 
 async fn fetch_impact(
     reporters: Reporters<'_>,
-    nodes: &[NodeStatus],
     stopping: MemberSet,
     min_holders: usize,
 ) -> Option<StopImpact> {
@@ -113,14 +112,8 @@ async fn fetch_impact(
         let member_count = if impact.has_pending_checks { 0 } else { impact.audited_count };
         Some((impact, member_count))
     };
-    let report = if reporters.needs_v2_report(nodes) {
-        let create_call = |members| v2::AssessStop { members, stopping };
-        reporters.request_report(create_call, |it| rank_impact(convert_report(&it))).await
-    } else {
-        let create_call = |members| AssessStop { members, stopping, min_holders };
-        reporters.request_report(create_call, rank_impact).await
-    };
-    report.map(|(impact, _)| impact)
+    let create_call = |members| AssessStop { members, stopping, min_holders };
+    reporters.request_report(create_call, rank_impact).await.map(|(impact, _)| impact)
 }
 
 fn describe_impact(impact: StopImpact, min_holders: usize) -> Option<String> {

@@ -47,9 +47,7 @@ impl MaintainedReplica {
             (report.state == DiskState::Serving && !report.load.is_stalled()).then_some(member)
         });
         let checks: Vec<_> = self.set.call_members(serving.collect(), &CheckWrites).collect().await;
-        // A disk before cluster version 4 cannot tell.
-        let errors = checks.iter().filter_map(|(_, reply)| reply.as_ref().err());
-        checks.len() - errors.filter(|error| !error.is_unsupported()).count() >= WRITE_QUORUM
+        checks.iter().filter(|(_, reply)| reply.is_ok()).count() >= WRITE_QUORUM
     }
 
     async fn expire_upload(&self, upload: UploadRef) -> Result<(), SweepError> {

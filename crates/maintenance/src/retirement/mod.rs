@@ -32,7 +32,7 @@ pub enum RetirementError {
     UnknownSet { set: u32 },
     #[error("set {set} has {formatted_count} formatted disks, so it recovers without a reset")]
     SetNotLost { set: u32, formatted_count: usize },
-    #[error("the command needs cluster version 3, but {0}")]
+    #[error("the command needs the newest cluster version, but {0}")]
     UpgradeUnfinished(#[from] UpgradeError),
     #[error(
         "the command needs all 12 disks of set {set}; repeat it once these work: {}",

@@ -161,12 +161,7 @@ impl<'a> OldMember<'a> {
         if self.get_database_error().is_some() {
             return Ok(None);
         }
-        let check_database = || async {
-            match self.cluster.versions.get_write_version() {
-                ..4 => Ok(Ok(Some(StartVector::default()))),
-                _ => self.call_disk(CheckOldDatabase).await,
-            }
-        };
+        let check_database = || self.call_disk(CheckOldDatabase);
         let result = match self.starts.get_or_try_init(check_database).await? {
             Ok(starts) => {
                 starts.iter().for_each(|starts| self.latest_starts.lock().merge(starts));

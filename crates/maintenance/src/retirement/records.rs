@@ -5,7 +5,7 @@ use std::ops::Range;
 use barrow_gateway::{OldRecords, RecordDisk};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::OldDisk;
-use barrow_protocol::records::{RECORD_GAP_VERSION, RETIREMENTS_REGISTER, RecordGap};
+use barrow_protocol::records::{RETIREMENTS_REGISTER, RecordGap};
 use barrow_set_client::SetClient;
 use barrow_types::{Retirements, SetGeneration, SetId, Successor};
 use bytes::Bytes;
@@ -26,9 +26,6 @@ impl Administration {
         predecessors: &[OldSet<'_>],
         signer_id: &str,
     ) -> Result<(), StoreError> {
-        if self.cluster.versions.get_write_version() < RECORD_GAP_VERSION {
-            return Ok(());
-        }
         let (mut generations, mut abandoned) = (Vec::new(), Vec::new());
         for predecessor in predecessors {
             // Any later generation is that of an unfinished reset.

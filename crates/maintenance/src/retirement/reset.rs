@@ -60,9 +60,6 @@ impl Administration {
         id: SetId,
         signer_id: &str,
     ) -> Result<ResetReport, RetirementError> {
-        if self.cluster.versions.get_write_version() < 3 {
-            self.cluster.raise_version_on_all_nodes().await?;
-        }
         self.announce_retirements(&Retirements::default()).await;
         // A set that was reset through an older node can have forgotten the expansion that added `id`.
         let is_map_current =

@@ -17,7 +17,7 @@ use std::time::Duration;
 use barrow_disk::{DiskResult, Space};
 use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{SetSummary, SummarizeSet};
-use barrow_protocol::reports::{Health, JsonReport, LoadStatus, SetStatus, convert_report, v2};
+use barrow_protocol::reports::{Health, JsonReport, LoadStatus, SetStatus};
 use barrow_replica::DiskHandler;
 use barrow_set_client::SetClient;
 use barrow_types::{Limit, MemberSet, READ_QUORUM, SET_SIZE, mark_rare_branch};
@@ -120,13 +120,6 @@ impl DiskHandler<SummarizeSet> for MaintainedReplica {
         call: SummarizeSet,
     ) -> DiskResult<JsonReport<SetSummary>> {
         Ok(JsonReport::new(&self.summarize_set(call).await?))
-    }
-}
-
-impl DiskHandler<v2::SummarizeSet> for MaintainedReplica {
-    async fn handle_call(self: &Arc<Self>, call: v2::SummarizeSet) -> DiskResult<v2::SetStatus> {
-        let call = SummarizeSet { members: call.members, barrier: None };
-        Ok(convert_report(&self.summarize_set(call).await?.status))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
-use barrow_protocol::reports::{Availability, convert_report, v2};
+use barrow_protocol::reports::Availability;
 use barrow_replica::DiskHandler;
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId};
 use futures::future::join_all;
@@ -121,15 +121,5 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             previous = Some(awaited);
             sleep(PROGRESS_POLL_INTERVAL).await;
         }
-    }
-}
-
-impl DiskHandler<v2::AssessStop> for MaintainedReplica {
-    async fn handle_call(
-        self: &Arc<Self>,
-        v2::AssessStop { members, stopping }: v2::AssessStop,
-    ) -> DiskResult<v2::StopImpact> {
-        let call = AssessStop { members, stopping, min_holders: READ_QUORUM };
-        Ok(convert_report(&self.handle_call(call).await?))
     }
 }

@@ -5,11 +5,11 @@
 
 mod sampler;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_disk::{
-    ActivityRecord, DamageRecord, FailedReadRecord, Label, LabelV2, ScrubProgress, ShardFooter,
-    UndecodableRecord,
+    ActivityRecord, DamageRecord, FailedReadRecord, Label, LabelFields, LabelV2, ScrubProgress,
+    ShardFooter, UndecodableRecord,
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
@@ -17,14 +17,18 @@ use barrow_protocol::envelope::{
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
-    BucketCopy, BucketCopyV1, BucketRecord, BucketRecordV2, CLOCK_REGISTER, ChangePage,
-    ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyRecord, KeyRecordV2,
-    KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
-    RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord, encode_record,
+    BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2, CLOCK_REGISTER,
+    ChangePage, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields, KeyRecord,
+    KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER,
+    REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord,
+    encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
+use barrow_types::optional_fields::OptionalFields;
 use barrow_types::version::NEWEST_VERSION;
-use barrow_types::{Manifest, RegisterId, Retirements, SetGeneration, SetId, UploadRef};
+use barrow_types::{
+    Manifest, ManifestFields, RegisterId, Retirements, SetGeneration, SetId, UploadRef,
+};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
@@ -46,8 +50,7 @@ impl Digests {
     fn add_format<T: DeserializeOwned>(&mut self, name: String, encode: impl Fn(&T) -> Bytes) {
         let (samples, names) = create_samples::<T>();
         let encoded: Vec<_> = samples.iter().map(encode).collect();
-        let digest = Sha256::digest(encode_value(&(encoded, names)));
-        assert!(self.0.insert(name, hex::encode(&digest[..16])).is_none());
+        self.add_digest(name, &encode_value(&(encoded, names)));
     }
 
     fn add_request<C: Message>(&mut self, method: &str, address: Option<MemberAddress>) {
@@ -73,16 +76,25 @@ impl Digests {
         self.add_format(format!("register {} {}", R::FORMAT_NAME, R::FORMAT_VERSION), encode);
     }
 
-    /// Covers what `R` reads as `Released` and writes again while `write_version` applies.
-    fn add_released_register<Released: Versioned + Clone + Into<R>, R: RegisterRecord>(
-        &mut self,
-        write_version: u16,
-    ) {
-        let encode = |it: &Released| encode_value(&it.clone().into().encode_payload(write_version));
-        self.add_format(
-            format!("register {} {}", R::FORMAT_NAME, Released::FORMAT_VERSION),
-            encode,
-        );
+    /// Covers an earlier format, which is only read. It shares types with the current one.
+    fn add_earlier_register<R: Versioned>(&mut self) {
+        let name = format!("earlier register {} {}", R::FORMAT_NAME, R::FORMAT_VERSION);
+        self.add_format(name, R::to_bytes);
+    }
+
+    /// Each field has its own digest, so that adding one changes no other.
+    fn add_optional_fields<F: OptionalFields + DeserializeOwned>(&mut self, name: &str) {
+        let mut values_by_tag = BTreeMap::<_, BTreeSet<_>>::new();
+        for (tag, value) in create_samples::<F>().0.iter().flat_map(F::to_tagged_values) {
+            values_by_tag.entry(tag).or_default().insert(value);
+        }
+        for (tag, values) in values_by_tag {
+            self.add_digest(format!("optional field {tag} of {name}"), &encode_value(&values));
+        }
+    }
+
+    fn add_digest(&mut self, name: String, bytes: &[u8]) {
+        assert!(self.0.insert(name, hex::encode(&Sha256::digest(bytes)[..16])).is_none());
     }
 
     fn add_register_id<T: DeserializeOwned>(&mut self, name: &str, get_id: fn(&T) -> RegisterId) {
@@ -128,20 +140,25 @@ fn formats_match_the_golden_file() {
 
     digests.add_register::<BucketCopy>();
     digests.add_register::<BucketRecord>();
-    digests.add_released_register::<BucketCopyV1, BucketCopy>(2);
-    digests.add_released_register::<BucketRecordV2, BucketRecord>(2);
+    digests.add_earlier_register::<BucketCopyV1>();
+    digests.add_earlier_register::<BucketRecordV2>();
     digests.add_register::<ChangePage>();
     digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<ExpiryRecord>();
     digests.add_register::<KeyRecord>();
-    digests.add_released_register::<KeyRecordV2, KeyRecord>(2);
-    digests.add_released_register::<KeyRecordV3, KeyRecord>(3);
+    digests.add_earlier_register::<KeyRecordV2>();
+    digests.add_earlier_register::<KeyRecordV3>();
     digests.add_register::<MemberRecord>();
     digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
-    digests.add_released_register::<RevocationRecordV1, RevocationRecord>(2);
+    digests.add_earlier_register::<RevocationRecordV1>();
     digests.add_register::<VersionRecord>();
+
+    digests.add_optional_fields::<BucketFields>("bucket record");
+    digests.add_optional_fields::<KeyFields>("key record");
+    digests.add_optional_fields::<LabelFields>("disk label");
+    digests.add_optional_fields::<ManifestFields>("manifest");
 
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
@@ -158,12 +175,10 @@ fn formats_match_the_golden_file() {
     let lines = digests.0.iter().map(|(name, digest)| format!("{digest}  {name}\n"));
     let text = format!("cluster version {NEWEST_VERSION}\n{}", String::from_iter(lines));
     // A released format may be removed, but one that keeps its name must keep its bytes.
-    for released in [include_str!("version-2.txt"), include_str!("version-3.txt")] {
-        let (version, lines) = released.split_once('\n').unwrap();
-        for (released_digest, name) in lines.lines().map(|line| line.split_once("  ").unwrap()) {
-            let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
-            assert!(is_unchanged, "`{name}` differs from {version}; see docs/versions.md");
-        }
+    let (version, lines) = include_str!("version-4.txt").split_once('\n').unwrap();
+    for (released_digest, name) in lines.lines().map(|line| line.split_once("  ").unwrap()) {
+        let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
+        assert!(is_unchanged, "`{name}` differs from {version}; see docs/versions.md");
     }
     expect_test::expect_file!["formats.txt"].assert_eq(&text);
 }

@@ -63,7 +63,7 @@ impl DiskCall for ReadCopies {
     type Reply = Vec<(RegisterId, AcceptorState)>;
 }
 
-/// Lists the open uploads from this index key on. It needs cluster version 4.
+/// Lists the open uploads from this index key on.
 #[derive(Serialize, Deserialize)]
 pub struct ScanOpenUploads(pub Bytes);
 
@@ -72,16 +72,6 @@ impl DiskCall for ScanOpenUploads {
     const ALLOWS_CATCHING_UP: bool = true;
     /// One page, and the start of the next.
     type Reply = (Vec<UploadRef>, Position);
-}
-
-/// Like [`ScanOpenUploads`], in one reply of any size.
-#[derive(Serialize, Deserialize)]
-pub struct ListOpenUploads;
-
-impl DiskCall for ListOpenUploads {
-    const METHOD: &str = "catch_up.list_open_uploads";
-    const ALLOWS_CATCHING_UP: bool = true;
-    type Reply = Vec<UploadRef>;
 }
 
 /// Stores `starts` first, so that any commit that the inventory omits reveals them to its gateway.

@@ -41,7 +41,7 @@ impl DiskCall for ReadClock {
 }
 
 /// Asks for the latest time on which the node has seen most clocks agree, advanced by its monotonic
-/// clock, or else for its wall clock. It needs cluster version 4.
+/// clock, or else for its wall clock.
 #[derive(Serialize, Deserialize)]
 pub struct ReadAgreedTime;
 
@@ -50,7 +50,7 @@ impl NodeCall for ReadAgreedTime {
     type Reply = Timestamp;
 }
 
-/// Asks for the set's counted time as the disk's node has it in memory. It needs cluster version 4.
+/// Asks for the set's counted time as the disk's node has it in memory.
 #[derive(Serialize, Deserialize)]
 pub struct ReadCountedTime;
 
@@ -86,7 +86,7 @@ impl DiskCall for ReportCorruptShard {
     type Reply = ();
 }
 
-/// Tells a disk whether the shards of `part` have given its digest. From cluster version 4.
+/// Tells a disk whether the shards of `part` have given its digest.
 #[derive(Serialize, Deserialize)]
 pub struct RecordDecoding {
     pub upload: UploadRef,

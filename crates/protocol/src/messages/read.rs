@@ -22,7 +22,7 @@ impl DiskCall for RenewLease {
     type Reply = ();
 }
 
-/// Asks whether a lease on the upload's files is running. From cluster version 4.
+/// Asks whether a lease on the upload's files is running.
 #[derive(Serialize, Deserialize)]
 pub struct CheckLease(pub UploadRef);
 
@@ -41,7 +41,7 @@ impl DiskCall for ListFiles {
 }
 
 /// Like [`ListFiles`], for a disk that cannot write. The files need not be durable, and the disk need
-/// not have caught up. From cluster version 4.
+/// not have caught up.
 #[derive(Serialize, Deserialize)]
 pub struct ListReadableFiles(pub UploadRef);
 

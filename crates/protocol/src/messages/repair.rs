@@ -102,7 +102,7 @@ pub struct ListMissingHolders {
 /// The flags are valid on the first page.
 #[derive(Default, Serialize, Deserialize)]
 pub struct MissingHoldersPage {
-    /// Whether the disk knows what it lacks. Cluster version 3 sets it without `has_finished_pass`.
+    /// Whether the disk knows what it lacks.
     pub is_audited: bool,
     /// Whether it has looked for the files that vanished while it was closed.
     pub has_finished_pass: bool,

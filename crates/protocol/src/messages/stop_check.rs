@@ -27,8 +27,7 @@ pub struct StopImpact {
     pub object_count: usize,
     /// The open uploads with a part that is not known to keep enough shards.
     pub upload_count: usize,
-    /// The fewest live holders that an object or part would keep, unless it is lost. Version 2 does
-    /// not tell.
+    /// The fewest live holders that an object or part would keep, unless it is lost.
     pub fewest_holders: Option<usize>,
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::NodeCall;
 
-/// The receiver adopts the sender's version before it replies. Programs of version 2 reject this.
+/// The receiver adopts the sender's version before it replies.
 #[derive(Serialize, Deserialize)]
 pub struct ExchangeVersion(pub ClusterVersion);
 
@@ -29,8 +29,7 @@ impl NodeCall for ExchangeVersion {
     type Reply = VersionReport;
 }
 
-/// Has the receiver call the nodes that the sender cannot reach. It precedes the rise to version 4,
-/// and is sent only to programs that have that version.
+/// Has the receiver call the nodes that the sender cannot reach.
 #[derive(Serialize, Deserialize)]
 pub struct ProbeAbsentNodes(pub Vec<NodeId>);
 

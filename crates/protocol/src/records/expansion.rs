@@ -12,9 +12,6 @@ use super::register::RegisterRecord;
 
 pub const DECIDING_SET: SetId = SetId(0);
 
-/// Below this cluster version, an added node may list its sets without [`ExpansionRecord::list_proposal`].
-pub const REPLACEABLE_PROPOSAL_VERSION: u16 = 4;
-
 /// A record never returns to an earlier phase.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -23,7 +20,7 @@ pub enum ExpansionPhase {
     #[default]
     Undecided,
     /// Readers ignore this phase, because they may see it before 9 disks have accepted it. Its nodes
-    /// may therefore be removed, and from [`REPLACEABLE_PROPOSAL_VERSION`] on another replaces it.
+    /// may therefore be removed, and another proposal replaces it.
     Decided,
     /// The sets are in the map. Listings and changes to buckets include them.
     Listed,
@@ -57,9 +54,9 @@ impl ExpansionRecord {
         RegisterId(id)
     }
 
-    /// Replaces any proposal that is not listed, if `write_version` permits that.
-    pub fn propose_expansion(&mut self, expansion: &Expansion, write_version: u16) {
-        if self.phase == ExpansionPhase::Decided && write_version >= REPLACEABLE_PROPOSAL_VERSION {
+    /// Replaces any proposal that is not listed.
+    pub fn propose_expansion(&mut self, expansion: &Expansion) {
+        if self.phase == ExpansionPhase::Decided {
             self.expansion.clone_from(expansion);
         }
         self.merge_record(&Self { phase: ExpansionPhase::Decided, expansion: expansion.clone() });

@@ -11,9 +11,8 @@
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
 
-use barrow_consensus::{IndexEntry, Payload};
+use barrow_consensus::IndexEntry;
 use barrow_types::encoding::Versioned;
-use barrow_types::version::OLDEST_VERSION;
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
 };
@@ -24,7 +23,7 @@ use super::bucket::{BucketCopy, BucketGeneration, BucketInfo, BucketRecord};
 use super::demand::SpaceDemand;
 use super::invariants::Invariants;
 use super::key::{CompletionEpoch, KeyRecord, Upload};
-use super::register::{RegisterRecord, encode_record};
+use super::register::RegisterRecord;
 use super::summary::{IndexedUploads, encode_summary};
 use super::version::VersionLabel;
 
@@ -79,9 +78,8 @@ impl ObjectSummary {
     }
 }
 
-impl KeyRecord {
-    /// Returns the index entries that cluster version 2 has too.
-    fn list_basic_entries(&self) -> Vec<IndexEntry> {
+impl RegisterRecord for KeyRecord {
+    fn get_index_entries(&self) -> Vec<IndexEntry> {
         let ObjectKey { bucket, key } = self.get_key();
         let mut entries: Vec<_> = self.list_history_entries().collect();
         if let home @ Some(_) = self.get_claimed_home() {
@@ -98,13 +96,6 @@ impl KeyRecord {
             let uploads = IndexedUploads(self.get_uploads().iter().map(Into::into).collect());
             entries.push(create_entry(format_upload_scope(bucket) + key, &uploads));
         }
-        entries
-    }
-}
-
-impl RegisterRecord for KeyRecord {
-    fn get_index_entries(&self) -> Vec<IndexEntry> {
-        let mut entries = self.list_basic_entries();
         entries.extend(self.list_update_entries());
         // Every write without versioning logs a deletion, but a reset finds that log with its object.
         if self.has_logged_deletion() && self.get_current_label().is_none_or(|it| !it.is_null) {
@@ -120,22 +111,6 @@ impl RegisterRecord for KeyRecord {
 
     fn check_transition(&self, previous: &Self) -> Invariants {
         self.check_invariants(previous)
-    }
-
-    fn get_required_version(&self) -> u16 {
-        if self.has_extension() { 4 } else { OLDEST_VERSION }
-    }
-
-    fn encode_payload(&self, write_version: u16) -> Payload {
-        if write_version < 4 && self.has_extension() {
-            return self.strip_extension().encode_payload(write_version);
-        }
-        if write_version < 3
-            && let Some(record) = self.to_v2()
-        {
-            return Payload { body: record.to_bytes(), index_entries: self.list_basic_entries() };
-        }
-        encode_record(self)
     }
 }
 

@@ -4,7 +4,6 @@ use std::fmt::Debug;
 
 use barrow_consensus::{IndexEntry, Payload};
 use barrow_types::encoding::Versioned;
-use barrow_types::version::OLDEST_VERSION;
 
 use super::demand::SpaceDemand;
 use super::invariants::Invariants;
@@ -25,17 +24,6 @@ pub trait RegisterRecord:
     /// Checks the change from `previous` to this value. A change that fails is never proposed.
     fn check_transition(&self, _previous: &Self) -> Invariants {
         Ok(())
-    }
-
-    /// Returns the lowest `write_version` at which [`Self::encode_payload`] keeps the optional
-    /// fields of this value. A stored value proves that the cluster has reached that version.
-    fn get_required_version(&self) -> u16 {
-        OLDEST_VERSION
-    }
-
-    /// Encodes the value so that every node of the cluster version `write_version` can read it.
-    fn encode_payload(&self, _write_version: u16) -> Payload {
-        encode_record(self)
     }
 }
 

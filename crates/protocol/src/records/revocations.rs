@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::register::RegisterRecord;
 
-/// The cluster version from which a [`RecordGap`] may be stored.
-pub const RECORD_GAP_VERSION: u16 = 4;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RevocationRecord {
     pub key_ids: BTreeSet<String>,

@@ -27,9 +27,3 @@ impl<T: Serialize + DeserializeOwned> JsonReport<T> {
         serde_json::from_slice(&self.bytes).map_err(|_| DecodeError::Malformed { format: "report" })
     }
 }
-
-/// Converts between two versions of one report, by the names of their fields.
-pub fn convert_report<T: DeserializeOwned>(report: &impl Serialize) -> T {
-    let converted = serde_json::to_value(report).and_then(serde_json::from_value);
-    converted.expect("a report keeps its released fields, and has defaults for the others")
-}

@@ -6,7 +6,6 @@
 mod json;
 mod objects;
 mod uploads;
-pub mod v2;
 
 use std::time::Duration;
 
@@ -130,9 +129,6 @@ pub struct NodeStatus {
     pub pending_restart_sections: Vec<String>,
     /// The background work that belongs to no disk.
     pub workers: Vec<WorkerStatus>,
-    /// Whether the node's program makes only the reports of cluster version 2.
-    #[serde(skip)]
-    pub has_only_v2_reports: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -267,7 +263,7 @@ pub struct ScrubStatus {
     pub completed_passes: u64,
     pub verified_bytes: u64,
     pub corrupt_shards: u64,
-    /// False for a node before 0.4.0, which reports none of the following fields.
+    /// Always true. The command line of release 0.4.0 ignores the following fields without it.
     pub has_pass_ids: bool,
     /// Whether a pass that an operator has requested has yet to end.
     pub is_requested: bool,
@@ -323,7 +319,7 @@ pub struct LoadStatus {
 }
 
 impl LoadStatus {
-    /// A set of cluster version 2 reports only the space for 11 holders.
+    /// Returns the space for 11 holders if the report has no other.
     pub fn get_redundant_space(&self) -> Space {
         let space = Space { total_bytes: self.capacity_bytes, available_bytes: self.free_bytes };
         self.redundant_space.unwrap_or(space)

@@ -18,7 +18,7 @@
 //! 5 members always keep some file of its attempt. Fewer prove more than 4 losses at a time. The
 //! attempt may then have been acknowledged, and wins, so that Complete publishes no replaced body.
 //!
-//! # Before cluster version 4
+//! # Uploads that a release before 0.4.0 has left open
 //!
 //! The votes of a part's first attempt are its committed shards. With fewer than 12 inventories it
 //! can be undecided. If its gateway dies, it can win with too few shards to be read, and then looks
@@ -46,7 +46,7 @@ const WINNING_VOTE_COUNT: usize = SET_SIZE - READ_QUORUM + 1;
 /// The counter of an attempt that found no other attempt of its part, before cluster version 4.
 const FIRST_COUNTER: u32 = 0;
 /// The same from cluster version 4 on.
-const MARKED_FIRST_COUNTER: u32 = PUT_OBJECT_COUNTER - 1;
+pub const MARKED_FIRST_COUNTER: u32 = PUT_OBJECT_COUNTER - 1;
 /// The lowest counter of an attempt that found another. The counters in between belong to disk
 /// format 1, whose attempts all win by their commits.
 const MIN_REPLACEMENT_COUNTER: u32 = 1_000_000_000;
@@ -263,11 +263,6 @@ impl<'a> Attempts<'a> {
 /// Returns the counter of an attempt that must outrank `highest`.
 pub fn get_next_counter(highest: Option<PartVersion>) -> u32 {
     highest.map_or(FIRST_COUNTER, |it| it.counter.saturating_add(1).max(MIN_REPLACEMENT_COUNTER))
-}
-
-/// Returns the counter of an attempt that expects no other, in `cluster_version`.
-pub fn get_first_counter(cluster_version: u16) -> u32 {
-    if cluster_version >= 4 { MARKED_FIRST_COUNTER } else { FIRST_COUNTER }
 }
 
 /// Returns whether the attempt `version` wins only once its gateway has stored a marker.

@@ -2,7 +2,6 @@
 
 use barrow_placement::{AddedNode, Expansion, NodeLayout};
 use barrow_protocol::records::{ExpansionPhase, ExpansionRecord};
-use barrow_types::version::NEWEST_VERSION;
 use stateright::{Model, Property};
 
 use crate::{SAFETY, assert_caught, assert_safe, run_checker};
@@ -22,8 +21,8 @@ fn one_expansion_wins_and_no_listing_misses_its_keys() {
 fn later_expansion_replaces_an_abandoned_proposal() {
     let (mut record, [abandoned, later]) =
         (ExpansionRecord::default(), [0, 1].map(create_expansion));
-    record.propose_expansion(&abandoned, NEWEST_VERSION);
-    record.propose_expansion(&later, NEWEST_VERSION);
+    record.propose_expansion(&abandoned);
+    record.propose_expansion(&later);
     record.list_proposal(&abandoned);
     record.list_proposal(&later);
     assert_eq!(record, ExpansionRecord { phase: ExpansionPhase::Listed, expansion: later });
@@ -124,13 +123,13 @@ impl Model for Protocol {
         let mut state = state.clone();
         match action {
             Action::ProposeIncompletely(node) => {
-                state.registers[0].propose_expansion(&create_expansion(node), NEWEST_VERSION);
+                state.registers[0].propose_expansion(&create_expansion(node));
             }
             Action::LoseIncompleteProposal if !state.is_decision_durable => {
                 state.registers[0] = ExpansionRecord::default();
             }
             Action::Propose(node) => {
-                state.registers[0].propose_expansion(&create_expansion(node), NEWEST_VERSION);
+                state.registers[0].propose_expansion(&create_expansion(node));
                 state.proposals[node] = Some(state.registers[0].expansion.clone());
                 state.is_decision_durable = true;
             }

@@ -6,14 +6,14 @@ use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::registers::RegisterVersion;
 use barrow_disk::{DiskError, DiskResult, DiskState, Inventory};
 use barrow_protocol::messages::{
-    ExchangeStarts, ListOpenUploads, ListVersions, PeerSummary, ReadCopies,
-    ReadInventoryForCatchUp, ReadStarts, ScanOpenUploads, VERSION_PAGE_SIZE,
+    ExchangeStarts, ListVersions, PeerSummary, ReadCopies, ReadInventoryForCatchUp, ReadStarts,
+    ScanOpenUploads, VERSION_PAGE_SIZE,
 };
 use barrow_protocol::selection::Position;
 use barrow_types::{Limit, RegisterId, UploadRef};
 
 use crate::handler::DiskHandler;
-use crate::index_scan::{list_open_uploads, scan_open_uploads};
+use crate::index_scan::scan_open_uploads;
 use crate::replica::Replica;
 
 /// Bytes of register bodies or index rows per reply, small enough not to delay other calls.
@@ -42,8 +42,8 @@ impl DiskHandler<ExchangeStarts> for Replica {
         let read = async {
             let registers = self.disk.get_registers();
             let starts = match registers.merge_starts(call.0).await {
-                // The reply shows what is stored. Programs before cluster version 4 do not check that.
-                Err(error) if error.is_write_refusal() && self.set.get_write_version() >= 4 => {
+                // The reply shows what is stored.
+                Err(error) if error.is_write_refusal() => {
                     registers.merge_starts(Default::default()).await?
                 }
                 result => result?,
@@ -92,12 +92,6 @@ impl DiskHandler<ScanOpenUploads> for Replica {
     ) -> DiskResult<(Vec<UploadRef>, Position)> {
         let scan = scan_open_uploads(self.disk.get_registers(), call.0, COPY_PAGE_SIZE.get());
         read_unless_blank(self, scan).await
-    }
-}
-
-impl DiskHandler<ListOpenUploads> for Replica {
-    async fn handle_call(self: &Arc<Self>, _: ListOpenUploads) -> DiskResult<Vec<UploadRef>> {
-        read_unless_blank(self, list_open_uploads(self.disk.get_registers())).await
     }
 }
 

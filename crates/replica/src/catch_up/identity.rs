@@ -8,13 +8,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_consensus::StartVector;
 use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ExchangeStarts, ReadCopies, ReadStarts};
 use barrow_protocol::records::{MEMBERS_REGISTER, MemberRecord, decode_record};
-use barrow_set_client::CallError;
-use barrow_types::{MemberIndex, READ_QUORUM, SetGeneration};
+use barrow_types::{READ_QUORUM, SetGeneration};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -63,23 +61,14 @@ impl Replica {
             return Ok(incarnations.iter().any(|&it| it != self.disk.get_incarnation()));
         }
         let own_starts = self.disk.get_registers().merge_starts(Default::default()).await?;
-        let reads = join_all(replies.iter().map(|&(peer, _)| self.read_peer_starts(peer))).await;
-        let peer_starts = Vec::from_iter(reads.into_iter().flatten());
+        let reads = replies.iter().map(|&(peer, _)| self.set.call_member(peer, &ReadStarts));
+        let peer_starts: Vec<_> =
+            join_all(reads).await.into_iter().flatten().map(|reply| reply.value).collect();
         peers.check_count(self, peer_starts.len())?;
         // Some peers may be old disks themselves, so the majority decides.
         let conflicts =
             peer_starts.iter().filter(|it| !own_starts.continues_starts(it, self.member));
         Ok(2 * conflicts.count() > peer_starts.len())
-    }
-
-    async fn read_peer_starts(&self, peer: MemberIndex) -> Result<StartVector, CallError> {
-        match self.set.call_member(peer, &ReadStarts).await {
-            Err(error) if error.is_unsupported() => {
-                let reply = self.set.call_member(peer, &ExchangeStarts(Default::default())).await?;
-                Ok(reply.value.starts)
-            }
-            reply => Ok(reply?.value),
-        }
     }
 
     /// Returns once the set has recorded a disk at this position.
@@ -98,9 +87,7 @@ impl Replica {
         let mut is_recorded = self.set.generation != SetGeneration::FIRST;
         while !is_recorded {
             sleep(POLL_INTERVAL + self.environment.generate_jitter(POLL_INTERVAL)).await;
-            is_recorded = self.is_serving()
-                && self.set.get_write_version() >= 4
-                && store_incarnation().await.is_ok();
+            is_recorded = self.is_serving() && store_incarnation().await.is_ok();
         }
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
-use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp, ScanOpenUploads};
+use barrow_protocol::messages::{ReadInventoryForCatchUp, ScanOpenUploads};
 use barrow_protocol::records::ALL_UPLOADS_SCOPE;
 use barrow_protocol::selection::Position;
 use barrow_protocol::versions::{select_markers, select_refusals};
@@ -61,10 +61,6 @@ impl Replica {
         &self,
         mut peers: Peers,
     ) -> Result<BTreeSet<UploadRef>, CatchUpError> {
-        if self.set.get_write_version() < 4 {
-            let replies = self.call_peers(peers, ListOpenUploads).await?;
-            return Ok(replies.into_iter().flat_map(|(_, uploads)| uploads).collect());
-        }
         let (mut uploads, mut position) = (BTreeSet::new(), Position::At(ALL_UPLOADS_SCOPE.into()));
         while let Position::At(start) = std::mem::replace(&mut position, Position::End) {
             let pages = self.call_peers(peers, ScanOpenUploads(start)).await?;

@@ -52,7 +52,6 @@ impl StreamHandler<WriteShard> for Replica {
         let shard = IncomingShard { upload, signed_at, handle, is_awaited: is_awaited.clone() };
         self.incoming_shards.lock().insert(key, shard);
         self.activity.record_shard_start();
-        // Cluster version 2 sends a PutObject with another counter, but never opens it.
         let is_part = key.counter != PUT_OBJECT_COUNTER
             && matches!(call.command, Command::Open | Command::Commit);
         self.active_uploads.lock().record_shard_start(upload.register, is_part);
@@ -208,9 +207,7 @@ impl ShardReceiver<'_> {
     /// The caller must still have the shard registered or committed, and must not report a commit.
     async fn record_lost_gateway(&self, error: CallError) -> CallError {
         let (ShardTarget { upload, number, version, .. }, disk) = (self.target, &self.replica.disk);
-        // An older gateway can use the version again after its streams have failed.
-        if needs_refusals(version) && disk.get_cluster_version().is_some_and(|it| it.required >= 3)
-        {
+        if needs_refusals(version) && disk.get_cluster_version().is_some() {
             mark_rare_branch!("a disk records that the gateway of a first attempt has vanished");
             // Without the refusal, status only reports the attempt as a possible loss.
             _ = disk.store_refusal(upload, describe_abandonment(number, version)).await;

@@ -57,7 +57,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     let object = &opened.info;
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
-    let modified = request.get_gateway().get_visible_date(object.modified);
+    let modified = object.modified;
     response.set_header(LAST_MODIFIED, format_http_date(modified));
     response.set_optional_header(VERSION_HEADER, opened.version);
     add_stored_headers(
@@ -215,8 +215,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
         }
     }
     let mut response = respond_with_xml(xml);
-    let modified = request.get_gateway().get_visible_date(object.modified);
-    response.set_header(LAST_MODIFIED, format_http_date(modified));
+    response.set_header(LAST_MODIFIED, format_http_date(object.modified));
     response.set_optional_header(VERSION_HEADER, opened.version);
     Ok(response)
 }

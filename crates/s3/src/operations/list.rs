@@ -226,7 +226,7 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
 }
 
 fn add_object_elements(request: &Request, xml: &mut XmlWriter, object: &ObjectSummary) {
-    let modified = request.get_gateway().get_visible_date(object.modified);
+    let modified = object.modified;
     if needs_whole_seconds(&request.head.headers) {
         xml.add_element("LastModified", format_iso_date(modified));
     } else {

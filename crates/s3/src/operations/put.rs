@@ -99,6 +99,5 @@ pub async fn store_object(
     let object =
         request.get_gateway().put_object(put, request.create_body_request(body).await).await?;
     request.audit.lock_fields().set_published_object(&object);
-    request.get_gateway().wait_for_date(object.modified).await;
     Ok(object)
 }

@@ -27,7 +27,7 @@ pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Opti
     let attempt = Attempt::new(find_attempt_number(headers), signed_at, request.id.get_nonce());
     Some(Invocation {
         id: InvocationId::from_identity(&(&request.access_key.id, operation, version, id)),
-        attempt: (gateway.cluster.versions.get_write_version() >= 3).then_some(attempt),
+        attempt: Some(attempt),
         has_random_id: kind == InvocationIdKind::Random,
     })
 }

@@ -16,7 +16,7 @@ use barrow_protocol::envelope::{
 };
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
-use barrow_types::version::NodeVersions;
+use barrow_types::version::{Feature, NodeVersions};
 use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -75,8 +75,8 @@ pub type CallResult<T> = Result<DiskReply<T>, CallError>;
 pub type MemberReplies<T> = FuturesUnordered<BoxFuture<'static, (MemberIndex, CallResult<T>)>>;
 
 impl SetClient {
-    pub fn get_write_version(&self) -> u16 {
-        self.get_versions().get_write_version()
+    pub fn has_feature(&self, feature: Feature) -> bool {
+        self.get_versions().has_feature(feature)
     }
 
     pub fn get_versions(&self) -> NodeVersions {

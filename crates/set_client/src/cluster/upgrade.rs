@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_placement::ClusterMap;
-use barrow_protocol::envelope::Rejection;
 use barrow_protocol::messages::{AbsenceReport, ExchangeVersion, ProbeAbsentNodes, VersionReport};
 use barrow_types::version::{ClusterVersion, OLDEST_VERSION, UnsupportedClusterVersion};
 use barrow_types::{DiskId, NodeId, READ_QUORUM, SetId, WRITE_QUORUM};
@@ -19,7 +18,6 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::Cluster;
-use crate::error::CallError;
 
 /// Longer than a restart, so that the last node of an upgrade can still be rolled back.
 pub const ABSENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -96,15 +94,9 @@ impl Survey {
 impl Cluster {
     /// Gives this node and `peer` the higher of their versions. Returns `None` without a reply.
     pub async fn exchange_version(&self, peer: NodeId) -> Option<VersionReport> {
-        match self.call_node(peer, &ExchangeVersion(self.versions.get_cluster_version())).await {
-            Ok(report) => self.versions.merge_version(report.current).ok().map(|()| report),
-            Err(CallError::Rejected(Rejection::Unsupported)) => Some(VersionReport {
-                newest: OLDEST_VERSION,
-                current: ClusterVersion::OLDEST,
-                required_by_disks: Vec::new(),
-            }),
-            Err(_) => None,
-        }
+        let call = ExchangeVersion(self.versions.get_cluster_version());
+        let report = self.call_node(peer, &call).await.ok()?;
+        self.versions.merge_version(report.current).ok().map(|()| report)
     }
 
     /// Raises the version to that of this program. Nodes that do not answer for `absence_timeout`

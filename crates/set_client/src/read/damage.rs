@@ -1,6 +1,6 @@
 //! Reports the corrupt blocks that readers find. A disk knows by itself of a read that has failed.
 
-use barrow_protocol::messages::{ReportCorruptShard, VerifyShard};
+use barrow_protocol::messages::ReportCorruptShard;
 use barrow_types::{MemberIndex, PartInfo, UploadRef};
 
 use crate::client::SetClient;
@@ -25,10 +25,7 @@ impl SetClient {
         drop(pending_reports);
         let (set, part) = (self.clone(), part.clone());
         self.environment.spawn_task(async move {
-            let reply = set.call_member(member, &ReportCorruptShard { upload, part: part.clone() });
-            if reply.await.is_err_and(|error| error.is_unsupported()) {
-                let _ = set.call_member(member, &VerifyShard { upload, part }).await;
-            }
+            _ = set.call_member(member, &ReportCorruptShard { upload, part }).await;
             set.resources.pending_reports.lock().remove(&report);
         });
     }

@@ -28,8 +28,7 @@ impl SetClient {
         required_kind: InventoryKind,
     ) -> impl Stream<Item = (MemberIndex, InventoryKind, CallResult<Inventory>)> + Unpin + use<C>
     {
-        let accepts_readable =
-            required_kind == InventoryKind::Readable && self.get_write_version() >= 4;
+        let accepts_readable = required_kind == InventoryKind::Readable;
         let request_inventory = |member| {
             let (set, reply) = (self.clone(), self.call_member(member, call));
             async move {

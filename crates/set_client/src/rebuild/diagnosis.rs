@@ -114,11 +114,9 @@ impl SetClient {
 
     /// Sends the result to all members, and waits briefly for those that have not failed.
     async fn record_decoding(&self, upload: UploadRef, part: &PartInfo, is_undecodable: bool) {
-        if self.get_write_version() >= 4 {
-            let live_count = (!self.get_health().failed).len();
-            let call = RecordDecoding { upload, part: part.clone(), is_undecodable };
-            self.poll_members(&call, |replies| replies.len() >= live_count).await;
-        }
+        let live_count = (!self.get_health().failed).len();
+        let call = RecordDecoding { upload, part: part.clone(), is_undecodable };
+        self.poll_members(&call, |replies| replies.len() >= live_count).await;
     }
 
     /// Returns whether all shards that differ in `comparison` are discarded. Its MD5 must match.

@@ -22,7 +22,7 @@ impl PartRecoder {
     pub fn new(set: &SetClient, upload: UploadRef, part: &PartInfo) -> Self {
         let identity = PartIdentity::new(upload.id, part.number, part.version);
         Self {
-            encoder: Some(PartEncoder::new(identity).with_cluster_version(set.get_write_version())),
+            encoder: Some(PartEncoder::new(identity)),
             data_crc: DataCrc::default(),
             hasher: Md5Hasher::new(&set.environment),
             expected_md5: part.md5,

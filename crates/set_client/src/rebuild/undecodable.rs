@@ -28,9 +28,6 @@ impl SetClient {
         upload: UploadRef,
     ) -> Result<BTreeSet<PartInfo>, StoreError> {
         let mut parts = BTreeSet::new();
-        if self.get_write_version() < 4 {
-            return Ok(parts);
-        }
         let mut replies = self.call_members(MemberSet::ALL, &ListSuspectedFiles);
         let (mut reply_count, mut available_count, mut outstanding) = (0, 0, MemberSet::ALL);
         while let Some((member, result)) = replies.next().await {

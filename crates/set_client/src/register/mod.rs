@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{RegisterRecord, decode_record};
+use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM, mark_rare_branch};
 use futures::future::select;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -80,10 +80,10 @@ impl SetClient {
     ) -> Result<T, StoreError> {
         let starts = fence.clone().unwrap_or_default();
         self.check_space(id, |record| change(record, &starts)).await?;
-        let (mut results, write_version) = (Vec::new(), self.get_write_version());
+        let mut results = Vec::new();
         let mut change_payload = |payload: &Payload, starts: &StartVector| {
             let change = |record: &mut R| change(record, starts);
-            let (payload, result) = match apply_change(id, payload, write_version, change) {
+            let (payload, result) = match apply_change(id, payload, change) {
                 Ok((payload, outcome)) => (payload, Ok(outcome)),
                 Err(error) => (None, Err(error)),
             };
@@ -244,7 +244,6 @@ type PayloadChange<'a> =
 fn apply_change<R: RegisterRecord, T>(
     id: RegisterId,
     payload: &Payload,
-    write_version: u16,
     change: impl FnOnce(&mut R) -> Result<T, StoreError>,
 ) -> Result<(Option<Payload>, T), StoreError> {
     let current: R = decode_record(payload)?;
@@ -264,7 +263,5 @@ fn apply_change<R: RegisterRecord, T>(
             invariant: invariant.into(),
         });
     }
-    // A node that learns late of the write version must not drop the fields that others have stored.
-    let write_version = write_version.max(current.get_required_version());
-    Ok((Some(record.encode_payload(write_version)), outcome))
+    Ok((Some(encode_record(&record)), outcome))
 }

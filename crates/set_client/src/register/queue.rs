@@ -81,7 +81,7 @@ impl SetClient {
 
     /// Waits for the earlier proposers of `id`. Returns `None` at once unless it is contended.
     pub(crate) async fn acquire_ticket(&self, id: RegisterId) -> Option<Ticket> {
-        if !self.resources.contended_registers.is_contended(id) || self.get_write_version() < 4 {
+        if !self.resources.contended_registers.is_contended(id) {
             return None;
         }
         let (started_at, (sender, mut position)) = (Instant::now(), watch::channel(None));

@@ -69,8 +69,7 @@ impl SetClient {
             // A reset cannot finish without the buckets and the logs of deletions.
             SpaceDemand::Optional if is_pending => report.is_reserve_critical(),
             SpaceDemand::Optional => report.is_reserve_low(),
-            // Before cluster version 3, nothing counts, repairs or expires an unflushed version.
-            SpaceDemand::VersionRegister if is_pending || self.get_write_version() < 3 => false,
+            SpaceDemand::VersionRegister if is_pending => false,
             SpaceDemand::VersionRegister => report.is_reserve_low(),
             SpaceDemand::DeleteMarker { .. } if is_expiry => false,
             SpaceDemand::DeleteMarker { shard_size } | SpaceDemand::Answer { shard_size } => {

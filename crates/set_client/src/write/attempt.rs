@@ -9,7 +9,7 @@ use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Command, ShardTarget};
 use barrow_protocol::versions::{
-    OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime, get_first_counter,
+    MARKED_FIRST_COUNTER, OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime,
     get_next_counter, is_first, may_commit,
 };
 use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef};
@@ -111,8 +111,7 @@ impl SetClient {
     ) -> ShardTarget {
         let PartRequest { number, signing_time } = request;
         let attempt_id = signing_time.build_attempt_id(self.environment.generate_u64());
-        let version =
-            PartVersion { counter: get_first_counter(self.get_write_version()), attempt_id };
+        let version = PartVersion { counter: MARKED_FIRST_COUNTER, attempt_id };
         let length = PartLayout::new(body.get_length()).get_shard_length();
         ShardTarget { upload, number, version, length, signed_at: signing_time.get_header_time() }
     }
@@ -172,8 +171,7 @@ impl SetClient {
         body: &mut dyn Body,
     ) -> Result<PartEncoder, StoreError> {
         let ShardTarget { upload, number, version, .. } = fanout.states.target;
-        let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version))
-            .with_cluster_version(self.get_write_version());
+        let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, number, version));
         let mut size = 0;
         while let Some(chunk) = fanout.run_alongside(body.read_chunk()).await?? {
             size += chunk.len() as u64;

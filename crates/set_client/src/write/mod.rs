@@ -29,7 +29,7 @@
 //! Two cases need fewer round trips:
 //!
 //! - **The first attempt of a part** has no earlier body to hide. It stages and commits in one
-//!   step, and wins even if its client leaves. Before cluster version 4 it has no Mark step.
+//!   step, and wins even if its client leaves.
 //! - **PutObject** has no Mark step, and up to 2 MiB no Open step either, because no other request
 //!   knows its upload id. A larger one opens only to learn the disks' delay.
 //!

@@ -211,16 +211,12 @@ impl SetClient {
         holders.take(READ_QUORUM).count().await == READ_QUORUM
     }
 
-    /// In cluster version 2, the replies also have the other parts of `upload`.
     fn request_part_inventories(
         &self,
         upload: UploadRef,
         number: PartNumber,
     ) -> MemberReplies<Inventory> {
-        match self.get_write_version() {
-            3.. => self.call_members(MemberSet::ALL, &ReadPartInventory { upload, number }),
-            _ => self.call_members(MemberSet::ALL, &ReadInventory(upload)),
-        }
+        self.call_members(MemberSet::ALL, &ReadPartInventory { upload, number })
     }
 
     /// Returns the entries of part `number` from the first 8 members that answer.

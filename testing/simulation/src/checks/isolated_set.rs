@@ -7,13 +7,11 @@ use anyhow::{Context, Result};
 use barrow_types::{WRITE_QUORUM, mark_rare_branch};
 use tokio::time::sleep;
 
-use super::cluster_records::check_cluster_records;
 use crate::model::Key;
-use crate::operations::membership::check_membership;
 use crate::operations::put::put_object;
 use crate::operations::settings::change_bucket_tags;
 use crate::operations::upload::upload_master;
-use crate::wait::{wait_for_answer, wait_until};
+use crate::wait::wait_for_answer;
 use crate::workload::Workload;
 
 /// About as long as a change of settings takes, so that the outage interrupts it at any step.
@@ -23,12 +21,6 @@ const CHANGE_DURATION: Duration = Duration::from_millis(100);
 pub async fn check_isolated_set(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let world = workload.world;
     let home = &world.sets[world.get_home(&key.name).0 as usize];
-    // Before the rise of the cluster version, a pending change of settings needs the bucket's home.
-    if world.parameters.has_old_programs {
-        wait_until("the upgrade has finished", async || Ok(check_membership(world))).await?;
-        wait_until("no change is pending", async || Ok(check_cluster_records(workload).await))
-            .await?;
-    }
     let is_caught_up = async || {
         let has_recovered = home.state_losses.lock().iter().all(|loss| loss.recovery.is_some());
         Ok((has_recovered && home.disks.iter().all(|&it| world.is_serving(it))).then_some(()))

@@ -19,9 +19,6 @@ use crate::workload::Workload;
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(10);
 const CLOCK_STEP_MS: u64 = 60_000;
 
-/// What a key or a bucket remembers before cluster version 3.
-const OLD_INVOCATION_LOG_LENGTH: usize = 16;
-
 /// The calls with an invocation id on one key or bucket.
 #[derive(Default)]
 pub struct Invocations {
@@ -98,14 +95,9 @@ impl Workload<'_> {
     where
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let (random, has_old_programs) =
-            (&self.world.random, self.world.parameters.has_old_programs);
-        let is_log_full = has_old_programs && invocations.count.get() >= OLD_INVOCATION_LOG_LENGTH;
-        if is_log_full || random.generate_bool(0.3) {
-            let id = invocations
-                .reusable_id
-                .get()
-                .filter(|_| !has_old_programs && random.generate_bool(0.5));
+        let random = &self.world.random;
+        if random.generate_bool(0.3) {
+            let id = invocations.reusable_id.get().filter(|_| random.generate_bool(0.5));
             let invocation = id.map(|id| self.sign_attempt(id, 1, false));
             return Ok(self.send_once(|connection| request(connection, invocation)).await);
         }
@@ -135,14 +127,8 @@ impl Workload<'_> {
     {
         let random = &self.world.random;
         let (start, answer, is_unknown) = (self.advance_tick(), OnceCell::new(), Cell::new(false));
-        let send_attempt = async |mut invocation: Invocation| {
-            let reply = self.send_once(|connection| {
-                let write_version = connection.node.cluster.versions.get_write_version();
-                invocation.attempt = invocation
-                    .attempt
-                    .filter(|_| write_version >= 3 || !self.world.parameters.has_old_programs);
-                request.clone()(connection, Some(invocation))
-            });
+        let send_attempt = async |invocation: Invocation| {
+            let reply = self.send_once(|connection| request.clone()(connection, Some(invocation)));
             let Reply { interval, result, has_unknown_outcome } = reply.await;
             is_unknown.update(|it| it || has_unknown_outcome);
             if result.as_ref().err().is_none_or(is_final) {
@@ -150,9 +136,7 @@ impl Workload<'_> {
             }
             result
         };
-        // An answer from before the upgrade has no attempt number, so a forked client's call and a
-        // delayed first attempt would look equal.
-        let has_random_id = self.world.parameters.has_old_programs || random.generate_bool(0.5);
+        let has_random_id = random.generate_bool(0.5);
         let is_delayed = self.world.has_unreliable_clients.get() && random.generate_bool(0.3);
         let send_delayed = async {
             let invocation = is_delayed.then(|| self.sign_attempt(id, 1, has_random_id))?;
@@ -175,7 +159,7 @@ impl Workload<'_> {
         let is_success = first.is_ok();
         // The answer is lost, and the client's clock steps back before its retry.
         let mut late_retry = None;
-        if has_random_id && !self.world.parameters.has_old_programs && random.generate_bool(0.1) {
+        if has_random_id && random.generate_bool(0.1) {
             let signed_at = Timestamp(self.world.get_timestamp().0 - CLOCK_STEP_MS);
             let attempt = Some(Attempt::new(Some(u32::MAX), signed_at, 0));
             late_retry = Some(send_attempt(Invocation { id, attempt, has_random_id }).await);

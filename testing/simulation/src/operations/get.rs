@@ -108,26 +108,12 @@ fn check_date(workload: &Workload<'_>, object: &ObjectInfo) -> Result<()> {
         workload.world.get_timestamp(),
         workload.contents.find_content(object.etag)?.start.elapsed(),
     );
-    let upgrade_lead = compute_upgrade_lead(workload.world, age);
     // A gateway subtracts the time since the start from a reading that may be as old.
     let is_close = now.duration_since(object.modified) <= 2 * age + MAX_DATE_LAG
-        && object.modified.duration_since(now) <= MAX_DATE_LEAD + upgrade_lead;
+        && object.modified.duration_since(now) <= MAX_DATE_LEAD;
     let is_valid = is_close || workload.world.may_have_wrong_set_clock();
     ensure!(is_valid, "at {now:?}, an object of age {age:?} has the date {:?}", object.modified);
     Ok(())
-}
-
-/// Returns the lead that an earlier cluster version can give a write that began `age` ago.
-fn compute_upgrade_lead(world: &World, age: Duration) -> Duration {
-    if !world.parameters.has_old_programs {
-        return Duration::ZERO;
-    }
-    let max_lead = barrow_protocol::records::MAX_DATE_LEAD;
-    match world.observe_upgrade_end().map(|end| end.elapsed()) {
-        // Such a write adds no lead, but is dated after a predecessor whose date may not have passed.
-        Some(elapsed) if age <= elapsed => max_lead.saturating_sub(elapsed),
-        _ => max_lead,
-    }
 }
 
 fn get_coverage(id: Option<VersionId>) -> Coverage {

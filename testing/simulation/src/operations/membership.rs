@@ -98,7 +98,7 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
     let max_pause = window * 2 / world.nodes.len() as u32;
     while let Some(node) = pending.pop() {
         sleep(world.random.generate_offset(max_pause)).await;
-        check_write_versions(world, world.parameters.old_version)?;
+        check_write_versions(world, OLDEST_VERSION)?;
         tracing::info!(node = node.0, "a node is upgraded");
         world.has_had_faults.set(true);
         world.old_programs.borrow_mut().remove(&node);
@@ -117,17 +117,7 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
 fn check_write_versions(world: &World, expected: u16) -> Result<()> {
     for &node in world.list_installed_nodes() {
         let actual = world.get_endpoint(node).node.cluster.versions.get_write_version();
-        // Such a node has not read the version in its labels yet. A blank disk has no label.
-        let is_starting = actual == OLDEST_VERSION
-            && expected < NEWEST_VERSION
-            && world.get_endpoint(node).node.slots.iter().all(|slot| {
-                slot.get_opening().and_then(|it| it.disk.get_cluster_version()).is_none()
-            });
-        ensure!(
-            actual == expected || is_starting,
-            "node {} writes version {actual}, expected {expected}",
-            node.0
-        );
+        ensure!(actual == expected, "node {} writes version {actual}, expected {expected}", node.0);
     }
     Ok(())
 }
@@ -142,8 +132,7 @@ pub fn check_membership(world: &World) -> Result<()> {
             node.0
         );
     }
-    world.observe_upgrade_end();
     let is_upgraded = world.old_programs.borrow().is_empty();
-    let version = if is_upgraded { NEWEST_VERSION } else { world.parameters.old_version };
+    let version = if is_upgraded { NEWEST_VERSION } else { OLDEST_VERSION };
     check_write_versions(world, version)
 }

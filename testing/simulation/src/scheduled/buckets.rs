@@ -194,7 +194,7 @@ fn late_sets_do_not_multiply_the_reads_of_a_bucket() -> Result<()> {
 
 #[test]
 fn changes_without_an_invocation_displace_no_answer_during_an_upgrade() -> Result<()> {
-    let use_old_programs = |it: &mut Parameters| (it.has_old_programs, it.old_version) = (true, 2);
+    let use_old_programs = |it: &mut Parameters| it.has_old_programs = true;
     run_test_with_parameters(1, &[(12, 2)], use_old_programs, async |workload| {
         let (gateway, name) = (get_gateway(workload.world), &workload.keys[0].bucket.name);
         let set_versioning = |invocation, is_enabled| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ListOpenUploads, ReadInventoryForCatchUp, ScanOpenUploads};
+use barrow_protocol::messages::{ReadInventoryForCatchUp, ScanOpenUploads};
 use barrow_types::{ObjectKey, UploadRef};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -40,8 +40,7 @@ fn catch_up_lists_the_open_uploads_in_pages() -> Result<()> {
                 let message: ReadInventoryForCatchUp = call.decode_message().unwrap();
                 uncopied_uploads.remove(&message.upload);
             }
-            // This stands for a reply above the size limit.
-            call.method == ListOpenUploads::METHOD
+            false
         });
         world.nodes.iter().for_each(|&node| world.restart_node(node));
         sleep(LIFECYCLE_DAY).await;

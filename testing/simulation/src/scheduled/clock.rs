@@ -135,7 +135,7 @@ fn slew_of_all_clocks_ends_no_period_early() -> Result<()> {
 
 #[test]
 fn upgrade_of_a_second_node_under_wrong_clocks_keeps_the_counted_time() -> Result<()> {
-    let use_old_programs = |it: &mut Parameters| (it.has_old_programs, it.old_version) = (true, 2);
+    let use_old_programs = |it: &mut Parameters| it.has_old_programs = true;
     run_test_with_parameters(1, ONE_SET, use_old_programs, async |workload| {
         let world = workload.world;
         for (node, offset_ms) in [(world.nodes[0], 0), (world.nodes[1], 3650 * DAY_MS)] {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use barrow_admission::Limits;
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep};
 use super::{ONE_SET, delay_method, run_test, run_test_with_parameters};
 use crate::client::{Payload, create_deadlines, send_request_to};
 use crate::operations::settings::Setting;
-use crate::wait::wait_until;
 use crate::workload::Workload;
 use crate::world::{Disruption, Disruptions, Parameters};
 
@@ -30,16 +29,8 @@ const CHANGES_PER_NODE: usize = 10;
 
 impl Workload<'_> {
     async fn prepare_hot_key(&self) -> Result<()> {
-        let world = self.world;
         self.store_setting(Setting::IsVersioningEnabled(true)).await?;
         self.put_version(false).await?;
-        wait_until("every node writes version 4", async || {
-            let get_version =
-                |&node| world.get_endpoint(node).node.cluster.versions.get_write_version();
-            let oldest = world.nodes.iter().map(get_version).min();
-            Ok(oldest.filter(|&version| version >= 4).context("one writes an older version"))
-        })
-        .await?;
         Ok(())
     }
 

@@ -177,7 +177,7 @@ fn survivors_without_a_quorum_list_the_objects_that_the_first_has_missed() -> Re
 }
 
 #[test]
-fn lost_requests_for_reports_do_not_select_the_reports_of_cluster_version_2() -> Result<()> {
+fn lost_requests_for_reports_permit_no_healthy_status_and_no_stop() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let (world, upload) = (workload.world, Upload::create(workload).await?);
         workload.get_status().await?;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use barrow_types::version::OLDEST_VERSION;
+use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use barrow_types::{NodeId, SetId};
 use tokio::time::{sleep, timeout};
 
-use super::{ONE_SET, drop_calls, run_test_with_parameters};
+use super::{ONE_SET, drop_calls, run_test, run_test_with_parameters};
 use crate::operations::membership::{check_membership, upgrade_nodes};
 use crate::wait::wait_until;
 use crate::world::{Parameters, Snapshot, World};
@@ -20,8 +20,7 @@ fn interrupt_upgrade(
     upgraded_count: usize,
     run_fault: impl AsyncFnOnce(&World, &[NodeId], &[NodeId]),
 ) -> Result<()> {
-    let adjust =
-        |it: &mut Parameters| (it.has_old_programs, it.old_version) = (true, OLDEST_VERSION);
+    let adjust = |it: &mut Parameters| it.has_old_programs = true;
     run_test_with_parameters(1, ONE_SET, adjust, async |workload| {
         let world = workload.world;
         let (upgraded_nodes, old_nodes) = world.nodes.split_at(upgraded_count);
@@ -83,8 +82,7 @@ fn refused_reset_does_not_end_the_upgrade() -> Result<()> {
 
 #[test]
 fn node_with_only_a_blank_disk_learns_the_version_once_its_peers_return() -> Result<()> {
-    let adjust = |it: &mut Parameters| (it.has_old_programs, it.old_version) = (true, 3);
-    run_test_with_parameters(1, ONE_SET, adjust, async |workload| {
+    run_test(1, ONE_SET, async |workload| {
         let (world, node) = (workload.world, workload.world.sets[0].get_node(0));
         let get_version = || world.get_endpoint(node).node.cluster.versions.get_write_version();
         sleep(Duration::from_secs(10)).await;
@@ -94,10 +92,9 @@ fn node_with_only_a_blank_disk_learns_the_version_once_its_peers_return() -> Res
         world.restart_node(node);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(get_version(), OLDEST_VERSION);
-        check_membership(world)?;
         peers.iter().for_each(|&peer| world.start_node(peer));
         sleep(Duration::from_secs(10)).await;
-        assert_eq!(get_version(), 3);
+        assert_eq!(get_version(), NEWEST_VERSION);
         Ok(())
     })
 }

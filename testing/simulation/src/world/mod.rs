@@ -23,7 +23,7 @@ use barrow_placement::{AddedNode, Expansion};
 use barrow_protocol::reports::DiskStatus;
 use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
-use barrow_types::version::{NEWEST_VERSION, NodeVersions};
+use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
     DiskId, MemberIndex, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
 };
@@ -56,8 +56,6 @@ pub struct World {
     pub start: Instant,
     /// The nodes that start with the previous cluster version as their newest.
     pub old_programs: RefCell<BTreeSet<NodeId>>,
-    /// See [`Self::observe_upgrade_end`].
-    upgrade_end: Cell<Option<Instant>>,
     /// Whether a fault, an upgrade or an expansion has ever begun.
     pub has_had_faults: Cell<bool>,
     /// Whether some clients stop waiting early, and some attempts arrive twice.
@@ -96,7 +94,6 @@ impl World {
             network,
             start: Instant::now(),
             old_programs: RefCell::new(old_programs.collect()),
-            upgrade_end: Cell::default(),
             has_had_faults: Cell::default(),
             has_unreliable_clients: Cell::default(),
             stall_rate: Cell::default(),
@@ -128,17 +125,6 @@ impl World {
     /// Returns what a correct clock shows.
     pub fn get_timestamp(&self) -> Timestamp {
         Timestamp(INITIAL_UNIX_TIME_MS + self.start.elapsed().as_millis() as u64)
-    }
-
-    /// Returns the time of the first call that has found every node at the newest write version.
-    pub fn observe_upgrade_end(&self) -> Option<Instant> {
-        let is_upgraded = |&node| {
-            self.get_endpoint(node).node.cluster.versions.get_write_version() == NEWEST_VERSION
-        };
-        if self.upgrade_end.get().is_none() && self.list_installed_nodes().iter().all(is_upgraded) {
-            self.upgrade_end.set(Some(Instant::now()));
-        }
-        self.upgrade_end.get()
     }
 
     pub fn choose_node(&self) -> NodeId {
@@ -227,11 +213,8 @@ impl World {
         process.late_start_rate = self.late_start_rate.get();
         process.set_clock_offset(self.clock_offsets.borrow().get(&node).copied().unwrap_or(0));
         let is_old = self.old_programs.borrow().contains(&node);
-        let versions = NodeVersions::with_newest(if is_old {
-            self.parameters.old_version
-        } else {
-            NEWEST_VERSION
-        });
+        let versions =
+            NodeVersions::with_newest(if is_old { OLDEST_VERSION } else { NEWEST_VERSION });
         let volumes = self.list_drives(node).map(|it| it.mount_volume(process.clone())).collect();
         let initial_map = Arc::new(self.parameters.map.get_initial_map());
         let added_nodes = &self.nodes[initial_map.list_nodes().len()..];

@@ -8,7 +8,6 @@ use barrow_admission::Limits;
 use barrow_config::StoreConfig;
 use barrow_placement::{ClusterMap, NodeLayout};
 use barrow_types::ClusterId;
-use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 
 use super::Random;
 use super::admission::choose_limits;
@@ -31,10 +30,8 @@ pub struct Parameters {
     pub limit_mask: u64,
     /// The least time of an fsync. A disk commits in groups if that is slow.
     pub sync_time: Duration,
-    /// Whether the nodes have `old_version` until they are upgraded.
+    /// Whether the nodes run the previous cluster version until they are upgraded.
     pub has_old_programs: bool,
-    /// The newest cluster version of an old program.
-    pub old_version: u16,
 }
 
 impl Parameters {
@@ -58,7 +55,6 @@ impl Parameters {
             limit_mask: random.choose_item(&[0, random.generate_u64(), u64::MAX]),
             sync_time: Duration::from_millis(random.choose_item(&[0, 0, 1, 16])),
             has_old_programs: added.is_none() && random.generate_bool(0.15),
-            old_version: random.choose_item(&Vec::from_iter(OLDEST_VERSION..NEWEST_VERSION)),
         }
     }
 

@@ -10,5 +10,4 @@ mod keys;
 mod old_disks;
 mod overlooked_sets;
 mod parts;
-mod release_0_2_0;
 mod reports;

@@ -142,7 +142,6 @@ async fn date_of_a_replaced_object_validates_nothing_during_an_upgrade() -> Resu
     let create_client =
         |node| cluster.create_node_client(node).with_options(|it| it.max_attempts = 3);
     let (upgraded_client, old_client) = &(create_client(0)?, create_client(1)?);
-    // 10 concurrent writers reach the limit by which a date may lead the clock.
     for writer_count in [1, 1, 1, 10] {
         crate::wait_for_answer(async || upgraded_client.put_object(BUCKET, "hot", "first").await)
             .await??;

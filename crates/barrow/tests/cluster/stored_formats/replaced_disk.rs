@@ -17,9 +17,9 @@ async fn disk_from_before_the_upgrade_keeps_its_registers_unless_it_was_replaced
     check_returning_disks(11).await
 }
 
-/// Node 11 is down, so the cluster version rises only after 30 s.
 #[tokio::test]
-async fn replaced_disk_is_recognized_before_the_cluster_version_rises() -> Result<()> {
+async fn replaced_disk_is_recognized_before_the_members_have_recorded_their_incarnations()
+-> Result<()> {
     check_returning_disks(0).await
 }
 

@@ -176,7 +176,7 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
     load.verify_masters(&client).await?;
 
     cluster.start_node(11).await?;
-    wait_for_log(&cluster, 11, "the peer accepts protocol versions 4..=4").await?;
+    wait_for_log(&cluster, 11, "the peer accepts protocol versions 5..=5").await?;
     assert!(VisibleState::read_from(&cluster.create_node_client(11)).await.is_err());
     restart_with(&mut cluster, 11, NEW_BINARY).await?;
     std::fs::remove_file(&dead_disk)?;

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::format::{FAILED_READS_FILE, encode_sealed};
 use crate::{Disk, DiskError, DiskResult};
 
-const FIRST_CLUSTER_VERSION: u16 = 3;
 /// About 10 MB. A disk with that many fails its probes, or scrub finds the others.
 const MAX_FAILED_READS: usize = 65_536;
 
@@ -54,7 +53,7 @@ impl Disk {
             let reads = receiver.wait_for(is_outdated).await.expect("the disk has the sender");
             FailedReadRecord(select_shard_reads(&reads).cloned().collect())
         };
-        if self.get_cluster_version().is_some_and(|it| it.write >= FIRST_CLUSTER_VERSION) {
+        if self.is_labelled() {
             self.store_root_file(FAILED_READS_FILE, encode_sealed(&record)).await?;
         }
         *uploads.failed_read_record.lock() = record;

@@ -5,9 +5,6 @@ use barrow_types::{SET_SIZE, UploadRef};
 use crate::format::UploadFile;
 use crate::{Disk, DiskResult, OpenMode};
 
-/// An earlier program would never delete the files.
-const FIRST_CLUSTER_VERSION: u16 = 4;
-
 /// By shard index, the combined fingerprint of the disk's shards of one object that have that index.
 pub type ObjectFingerprints = [u64; SET_SIZE];
 
@@ -29,8 +26,7 @@ impl Disk {
         upload: UploadRef,
         fingerprints: Option<ObjectFingerprints>,
     ) -> DiskResult<bool> {
-        let may_create =
-            self.get_cluster_version().is_some_and(|it| it.write >= FIRST_CLUSTER_VERSION);
+        let may_create = self.is_labelled();
         self.access_directory(upload, move |access| {
             let mut stored =
                 access.disk.list_files(access.file_system, upload)?.unwrap_or_default();

@@ -12,7 +12,6 @@ use tokio::sync::{Mutex, watch};
 use crate::format::{UNDECODABLE_FILE, encode_sealed};
 use crate::{Disk, DiskResult};
 
-const FIRST_CLUSTER_VERSION: u16 = 4;
 /// With `MAX_PART_COUNT`, the record has at most about 4 MB.
 const MAX_UPLOAD_COUNT: usize = 8192;
 /// Beyond this many parts of all uploads, only the first part of a further upload is recorded.
@@ -61,9 +60,7 @@ impl Disk {
     pub async fn store_undecodable_parts(&self) -> DiskResult<()> {
         let mut stored = self.0.uploads.undecodable.stored.lock().await;
         let record = UndecodableRecord(self.list_undecodable_parts());
-        if record != *stored
-            && self.get_cluster_version().is_some_and(|it| it.write >= FIRST_CLUSTER_VERSION)
-        {
+        if record != *stored && self.is_labelled() {
             self.store_root_file(UNDECODABLE_FILE, encode_sealed(&record)).await?;
             *stored = record;
         }

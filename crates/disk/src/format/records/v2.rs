@@ -26,7 +26,16 @@ impl Versioned for Label {
 
 impl From<Label> for super::Label {
     fn from(Label { disk, member, incarnation, cluster_map, cluster_version }: Label) -> Self {
-        let (generation, retirements) = Default::default();
-        Self { disk, member, incarnation, cluster_map, cluster_version, generation, retirements }
+        let (generation, retirements, optional) = Default::default();
+        Self {
+            disk,
+            member,
+            incarnation,
+            cluster_map,
+            cluster_version,
+            generation,
+            retirements,
+            optional,
+        }
     }
 }

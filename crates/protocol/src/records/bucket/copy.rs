@@ -1,8 +1,8 @@
 //! A set's copy of a bucket's record, which lets a request do without the bucket's home set.
 
 use barrow_types::RegisterId;
-use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
-use bytes::Bytes;
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::optional_fields::OptionalFields;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -16,11 +16,12 @@ impl Versioned for BucketCopy {
     const FORMAT_NAME: &str = "bucket copy";
     const FORMAT_VERSION: u8 = 2;
 
-    fn to_bytes(&self) -> Bytes {
-        match self.0.to_version_2() {
-            Some(record) => v2::BucketCopy(record).to_bytes(),
-            None => encode_value(&(Self::FORMAT_VERSION, self)),
-        }
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(&self.0.optional)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(&mut self.0.optional)
     }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -2,7 +2,6 @@
 
 mod copy;
 mod cors;
-mod freezing;
 mod lifecycle;
 mod restoration;
 mod settings;
@@ -14,9 +13,9 @@ mod versioning;
 
 use std::ops::RangeInclusive;
 
-use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::optional_fields::OptionalFields;
 use barrow_types::{SetGeneration, Timestamp};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::copy::BucketCopy;
@@ -43,7 +42,7 @@ pub enum BucketChange {
     ProposedDeletion,
     /// The bucket was empty after every set had the proposal. Only the home can still cancel.
     PreparedDeletion,
-    /// A change of cluster version 2, which only its own request can finish.
+    /// A change that release 0.2.0 has stored without its new value. It can only be cancelled.
     Frozen(v2::BucketChange),
 }
 
@@ -106,21 +105,30 @@ pub struct BucketRecord {
     /// It outlives the bucket, so that a delayed request spares a later one of the same name.
     invocations: InvocationLog<Result<(), BucketError>>,
     /// The bucket's name, from the first [`Self::begin_change`] on. It keeps a deleted bucket in the
-    /// index. Without it, the record is stored in version 2.
+    /// index.
     changed_name: Option<String>,
-    /// From the first to the last generation whose deletion this record has seen in version 3.
+    /// From the first to the last generation whose deletion this record has seen.
     deleted_generations: Option<RangeInclusive<BucketGeneration>>,
+    #[serde(skip)]
+    optional: BucketFields,
+}
+
+barrow_types::optional_fields! {
+    /// The fields that the bucket record has gained since its last format version.
+    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+    pub struct BucketFields {}
 }
 
 impl Versioned for BucketRecord {
     const FORMAT_NAME: &str = "bucket record";
     const FORMAT_VERSION: u8 = 3;
 
-    fn to_bytes(&self) -> Bytes {
-        match self.to_version_2() {
-            Some(record) => record.to_bytes(),
-            None => encode_value(&(Self::FORMAT_VERSION, self)),
-        }
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(&self.optional)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(&mut self.optional)
     }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -165,8 +173,7 @@ impl BucketRecord {
 
     /// Returns the final answer to `invocation`, if the log still has it.
     pub fn find_answer(&self, invocation: Invocation) -> Option<Result<(), BucketError>> {
-        let answer = self.invocations.find_entry(invocation).copied();
-        answer.or_else(|| self.find_version_2_refusal(invocation).map(Err))
+        self.invocations.find_entry(invocation).copied()
     }
 
     /// Like [`Self::find_answer`], but only if the request may also be a new call with the same id.
@@ -237,7 +244,7 @@ impl BucketRecord {
             Ok(change) => {
                 self.pending = Some(PendingChange { change, invocation: Some(invocation) })
             }
-            Err(refusal) => self.invocations.add_version_3_entry(invocation, Err(refusal)),
+            Err(refusal) => self.invocations.add_entry(invocation, Err(refusal)),
         }
         (self.revision, self.changed_name) = (revision + 1, Some(name.to_owned()));
     }
@@ -263,7 +270,7 @@ impl BucketRecord {
             }
         }
         if let Some(invocation) = pending.invocation {
-            self.invocations.add_version_3_entry(invocation, Ok(()));
+            self.invocations.add_entry(invocation, Ok(()));
         }
         (self.revision, self.pending) = (revision + 1, None);
     }

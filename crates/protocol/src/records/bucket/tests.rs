@@ -10,7 +10,6 @@ fn compute_effective_settings(
 ) -> BucketSettings {
     let mut record = BucketRecord::default();
     record.create_bucket("masters", "owner", Timestamp(1), current);
-    assert_eq!(record.to_bytes()[0], 2, "release 0.2.0 must be able to read a new bucket");
     let change = BucketChange::Settings(Box::new(pending.clone()));
     record.begin_change("masters", 1, Invocation::from_identity(&0), Ok(change));
     assert_eq!(BucketRecord::from_bytes(&record.to_bytes()).as_ref(), Ok(&record));
@@ -56,13 +55,12 @@ fn safer_value_applies_in_both_directions_of_a_change() {
 }
 
 #[test]
-fn changes_without_attempts_displace_no_answer_after_an_upgrade() {
+fn changes_without_attempts_displace_no_answer() {
     let mut record = BucketRecord::default();
     record.create_bucket("masters", "owner", Timestamp(1), &BucketSettings::default());
     let decision = Ok(BucketChange::Settings(Box::default()));
     let first = Invocation::from_identity(&0);
-    assert!(record.end_frozen_change(record.get_revision(), Some(first), &decision));
-    for id in 1..100 {
+    for id in 0..100 {
         let invocation = Invocation::from_identity(&id);
         record.begin_change("masters", record.get_revision(), invocation, decision.clone());
         record.advance_change(record.get_revision());

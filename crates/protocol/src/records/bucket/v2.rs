@@ -1,7 +1,6 @@
 //! Version 2 of the bucket record and version 1 of its copy, as release 0.2.0 wrote them. Never
 //! change these definitions.
 
-use barrow_types::SetGeneration;
 use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
 use serde::{Deserialize, Serialize};
 
@@ -58,28 +57,5 @@ impl From<BucketRecord> for super::BucketRecord {
 impl From<BucketCopy> for super::BucketCopy {
     fn from(BucketCopy(record): BucketCopy) -> Self {
         super::BucketRecord::from(record).into()
-    }
-}
-
-impl super::BucketRecord {
-    /// Returns `None` if the record has a field of cluster version 3.
-    pub(super) fn to_version_2(&self) -> Option<BucketRecord> {
-        if self.changed_name.is_some() || self.home_generation != SetGeneration::FIRST {
-            return None;
-        }
-        let change = match self.get_pending_change() {
-            Some(&super::BucketChange::Frozen(change)) => Some(change),
-            Some(_) => return None,
-            None => None,
-        };
-        let invocations = self
-            .invocations
-            .to_v2(|answer| Some(answer.map_err(|_| BucketError::ObjectLockNeedsVersioning)))?;
-        Some(BucketRecord {
-            revision: self.revision,
-            bucket: self.bucket.clone(),
-            change,
-            invocations,
-        })
     }
 }

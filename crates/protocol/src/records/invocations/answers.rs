@@ -96,30 +96,17 @@ impl KeyAnswer {
             }
         }
     }
-
-    pub fn to_v2(&self) -> Option<LoggedAnswer> {
-        if let Self::V2(answer) = self { Some(answer.clone()) } else { None }
-    }
 }
 
 impl InvocationLog {
     pub fn find_answer(&self, invocation: Invocation) -> Option<Answer> {
-        self.find_entry(invocation).map(KeyAnswer::to_answer).or_else(|| {
-            let entry = self.find_entry(derive_null_version_invocation(invocation));
-            entry.map(|_| Err(KeyError::NullVersionProtected))
-        })
+        self.find_entry(invocation).map(KeyAnswer::to_answer)
     }
 
     /// Records `answer` if it is final, and returns whether it is.
     pub fn record_answer(&mut self, invocation: Invocation, answer: &Answer) -> bool {
-        match KeyAnswer::from_answer(answer) {
-            None => return false,
-            Some(KeyAnswer::NullVersionProtected) if invocation.attempt.is_none() => {
-                let refusal = KeyAnswer::V2(LoggedAnswer::Locked);
-                self.add_entry(derive_null_version_invocation(invocation), refusal);
-            }
-            Some(answer) => self.add_entry(invocation, answer),
-        }
+        let Some(answer) = KeyAnswer::from_answer(answer) else { return false };
+        self.add_entry(invocation, answer);
         self.iterate_answers_mut().skip(FULL_ANSWER_COUNT).for_each(KeyAnswer::abridge_answer);
         true
     }
@@ -128,9 +115,4 @@ impl InvocationLog {
     pub fn has_spare_capacity(&self) -> bool {
         self.get_entry_count() < FULL_ANSWER_COUNT / 2
     }
-}
-
-/// Cluster version 2 lacks `NullVersionProtected`, so it logs another refusal under this id.
-fn derive_null_version_invocation(invocation: Invocation) -> Invocation {
-    invocation.with_detail(&"NullVersionProtected")
 }

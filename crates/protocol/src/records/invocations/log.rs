@@ -19,7 +19,7 @@ const MAX_OLDER_RETRY_COUNT: usize = 512;
 /// The request that got an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Caller {
-    /// All that cluster version 2 records.
+    /// An invocation without an attempt, or an entry of release 0.2.0.
     Id(InvocationId),
     Attempt {
         id_prefix: [u8; 8],
@@ -79,19 +79,7 @@ impl<A> InvocationLog<A> {
         (attempt != *logged && attempt.signed_second >= logged.signed_second).then_some(age)
     }
 
-    /// Keeps the length of cluster version 2 until an entry has an attempt.
-    pub fn add_entry(&mut self, invocation: Invocation, answer: A) {
-        let is_version_2_log = self.0.len() <= v2::LOG_LENGTH
-            && invocation.attempt.is_none()
-            && self.0.iter().all(|(caller, _)| caller.get_attempt().is_none());
-        self.add_version_3_entry(invocation, answer);
-        if is_version_2_log && self.0.len() > v2::LOG_LENGTH {
-            self.0.pop_front();
-        }
-    }
-
-    /// Like [`Self::add_entry`], for a record that is never stored in cluster version 2.
-    pub fn add_version_3_entry(&mut self, Invocation { id, attempt, .. }: Invocation, answer: A) {
+    pub fn add_entry(&mut self, Invocation { id, attempt, .. }: Invocation, answer: A) {
         if let Some(attempt) = attempt {
             self.remove_expired_entries(attempt);
         }
@@ -115,15 +103,6 @@ impl<A> InvocationLog<A> {
 
     pub fn from_v2<B>(log: v2::InvocationLog<B>, convert_answer: fn(B) -> A) -> Self {
         Self(log.0.into_iter().map(|(id, it)| (Caller::Id(id), convert_answer(it))).collect())
-    }
-
-    /// Returns `None` if cluster version 2 cannot represent an entry.
-    pub fn to_v2<B>(&self, convert_answer: fn(&A) -> Option<B>) -> Option<v2::InvocationLog<B>> {
-        let convert_entry = |(caller, answer): &(Caller, A)| match caller {
-            Caller::Id(id) => Some((*id, convert_answer(answer)?)),
-            Caller::Attempt { .. } => None,
-        };
-        self.0.iter().map(convert_entry).collect::<Option<_>>().map(v2::InvocationLog)
     }
 
     /// The lifetime of an entry without a signing time starts with `latest`.

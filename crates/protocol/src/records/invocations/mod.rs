@@ -39,7 +39,7 @@ impl InvocationId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Invocation {
     pub id: InvocationId,
-    /// Must be `None` before write version 3. `id` alone then identifies the call.
+    /// If it is `None`, `id` alone identifies the call.
     pub attempt: Option<Attempt>,
     /// Whether the SDK is known to draw other ids in each forked process.
     pub has_random_id: bool,

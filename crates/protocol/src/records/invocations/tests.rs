@@ -4,9 +4,7 @@ use barrow_types::encoding::encode_value;
 use barrow_types::{ETag, Timestamp};
 
 use super::answers::FULL_ANSWER_COUNT;
-use super::{
-    ANSWER_LIFETIME, Attempt, Effect, Invocation, InvocationLog, KeyAnswer, MAX_ANSWER_COUNT,
-};
+use super::{ANSWER_LIFETIME, Attempt, Effect, Invocation, InvocationLog, MAX_ANSWER_COUNT};
 use crate::records::key::{KeyError, PublishedObject};
 
 const START_SECOND: u64 = 1_800_000_000;
@@ -85,13 +83,4 @@ fn answers_to_retries_displace_none_of_the_newest_answers() {
     newest_ids.clone().for_each(|id| log.add_entry(create_request(id, (1, 0), 0), ()));
     assert!(newest_ids.all(|id| log.find_entry(create_request(id, (2, 1), 1)).is_some()));
     assert_eq!(log.get_entry_count(), MAX_ANSWER_COUNT * 3 / 2);
-}
-
-#[test]
-fn refusal_for_a_null_version_survives_the_format_of_version_2() {
-    let (mut log, refusal) = (InvocationLog::default(), Err(KeyError::NullVersionProtected));
-    log.record_answer(Invocation::from_identity(&0_usize), &refusal);
-    let log = InvocationLog::from_v2(log.to_v2(KeyAnswer::to_v2).unwrap(), KeyAnswer::V2);
-    assert_eq!(log.find_answer(Invocation::from_identity(&0_usize)), Some(refusal.clone()));
-    assert_eq!(log.find_answer(create_request(0, (2, 0), 0)), Some(refusal));
 }

@@ -6,8 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::InvocationId;
 
-pub const LOG_LENGTH: usize = 16;
-
 /// Oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InvocationLog<A>(pub VecDeque<(InvocationId, A)>);

@@ -48,8 +48,4 @@ impl CompletionLog {
     pub fn from_v2(entries: Vec<LoggedCompletion>) -> Self {
         Self(entries.into_iter().map(|entry| (entry, Timestamp::default())).collect())
     }
-
-    pub fn to_v2(&self) -> Vec<LoggedCompletion> {
-        self.0.iter().map(|(entry, _)| entry.clone()).collect()
-    }
 }

@@ -4,22 +4,11 @@
 //! is newer. A replacement is later than its predecessors, but never in the future, because s5cmd
 //! and mc skip such objects. Two versions can therefore share a second, which is the resolution of
 //! an HTTP date. [`KeyRecord::get_previous_date`] tells a reader that such a date is ambiguous.
-//!
-//! Nodes below [`SHARED_SECOND_VERSION`] compare only seconds. While those can run, a replacement
-//! takes the second after its predecessor's, up to [`MAX_DATE_LEAD`] ahead of the clock, and the
-//! gateway delays its reply until that date.
-
-use std::time::Duration;
 
 use barrow_types::Timestamp;
 
 use super::KeyRecord;
 use crate::records::WritePolicy;
-
-/// The cluster version from which every node recognizes an ambiguous date.
-pub const SHARED_SECOND_VERSION: u16 = 4;
-/// Must equal the limit of release 0.3.0, whose nodes also call [`compute_visible_date`].
-pub const MAX_DATE_LEAD: Duration = Duration::from_secs(5);
 
 /// A date that is further in the future than two readings of a set's clock can differ is wrong.
 const CLOCK_TOLERANCE_MS: u64 = 10_000;
@@ -45,15 +34,11 @@ impl KeyRecord {
         policy: &WritePolicy,
     ) -> Timestamp {
         let now = policy.now;
-        let limit = if policy.needs_distinct_seconds { compute_date_limit(now) } else { now };
         let dates = [self.current.map(|label| label.modified), self.removed_modified];
         let dates = dates.into_iter().flatten();
         self.removed_modified = dates.clone().max();
-        let previous = dates.filter(|it| it.0.saturating_sub(limit.0) < CLOCK_TOLERANCE_MS).max();
-        let date = match initiated {
-            Some(initiated) => compute_date(initiated.min(now), previous, limit),
-            None => compute_date(now, previous, now),
-        };
+        let previous = dates.filter(|date| date.0.saturating_sub(now.0) < CLOCK_TOLERANCE_MS).max();
+        let date = compute_date(initiated.map_or(now, |start| start.min(now)), previous, now);
         if initiated.is_some() && previous.map(get_second) == Some(get_second(date)) {
             self.extension.last_shared_date = Some(date);
         }
@@ -63,16 +48,6 @@ impl KeyRecord {
 
 fn get_second(date: Timestamp) -> u64 {
     date.0 / 1000
-}
-
-/// Returns the `LastModified` that clients see at `now` below [`SHARED_SECOND_VERSION`]. Objects at
-/// the limit of [`MAX_DATE_LEAD`] share a second, so they show the one before until the limit advances.
-pub fn compute_visible_date(modified: Timestamp, now: Timestamp) -> Timestamp {
-    if modified < compute_date_limit(now) { modified } else { Timestamp(modified.0 - 1000) }
-}
-
-fn compute_date_limit(now: Timestamp) -> Timestamp {
-    Timestamp(get_second(now.add_duration(MAX_DATE_LEAD)) * 1000)
 }
 
 fn compute_date(start: Timestamp, previous: Option<Timestamp>, limit: Timestamp) -> Timestamp {
@@ -107,23 +82,6 @@ mod tests {
                 assert!((initiated..=now).contains(&date) && Some(date) > previous);
                 assert_eq!(record.get_previous_date(), previous);
                 previous = Some(date);
-            }
-        }
-    }
-
-    #[test]
-    fn replacement_has_a_later_second_than_every_visible_date_during_an_upgrade() {
-        for interval_ms in [2, 70, 400, 999, 1700] {
-            let (mut record, mut visible) = (KeyRecord::default(), Timestamp(0));
-            for index in 0..5000 {
-                let now = Timestamp(NOW.0 + index * interval_ms);
-                let policy =
-                    WritePolicy { now, needs_distinct_seconds: true, ..Default::default() };
-                let upload = UploadId { number: 1, nonce: 0 };
-                let date = record.add_version(upload, Some(now), &policy).modified;
-                assert!(get_second(date) > get_second(visible));
-                assert!(get_second(date) <= get_second(now) + MAX_DATE_LEAD.as_secs());
-                visible = visible.max(compute_visible_date(date, Timestamp(now.0 + interval_ms)));
             }
         }
     }

@@ -1,7 +1,6 @@
 //! The fields that version 4 appends to the key record.
 //!
-//! Any change may set them. They are stored only once the cluster writes version 4, so a reader
-//! must accept their default values in a record of any age.
+//! They have their default values in a record that was last changed by a release before 0.4.0.
 
 use barrow_types::{Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
@@ -22,12 +21,6 @@ pub(super) struct Extension {
     pub last_shared_date: Option<Timestamp>,
 }
 
-impl Extension {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-}
-
 impl KeyRecord {
     /// Returns the first upload that is known to have had the bytes of `id`, which may be `id` itself.
     pub fn find_first_identical(&self, id: UploadId) -> UploadId {
@@ -39,13 +32,5 @@ impl KeyRecord {
 
     pub fn record_identical_uploads(&mut self, first: UploadId, last: UploadId) {
         self.extension.identical_uploads = Some((first, last));
-    }
-
-    pub(in crate::records) fn has_extension(&self) -> bool {
-        !self.extension.is_empty()
-    }
-
-    pub(in crate::records) fn strip_extension(&self) -> Self {
-        Self { extension: Extension::default(), ..self.clone() }
     }
 }

@@ -29,19 +29,18 @@ mod versions;
 
 use std::mem::discriminant;
 
-use barrow_types::encoding::{DecodeError, Versioned, encode_value, migrate_from};
+use barrow_types::encoding::{DecodeError, Versioned, migrate_from};
+use barrow_types::optional_fields::OptionalFields;
 use barrow_types::{
     Holders, ManifestHash, NodeId, ObjectData, ObjectInfo, ObjectKey, Timestamp, UploadId,
     VersionId, mark_rare_branch,
 };
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::change_log::ChangeLog;
 pub use self::change_pages::{CHANGE_PAGE_SCOPE, ChangePage};
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
-pub use self::dates::{MAX_DATE_LEAD, SHARED_SECOND_VERSION, compute_visible_date};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
 pub use self::history::ArchiveView;
@@ -155,19 +154,27 @@ pub struct KeyRecord {
     changes: Option<Box<ChangeLog>>,
     /// Rises when the restoration of a version from a retired set begins, and when it ends.
     restoration_count: u64,
-    /// Without it, the other fields are the body of version 3.
-    #[serde(skip_serializing_if = "Extension::is_empty")]
     extension: Extension,
+    #[serde(skip)]
+    optional: KeyFields,
+}
+
+barrow_types::optional_fields! {
+    /// The fields that the key record has gained since its last format version.
+    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+    pub struct KeyFields {}
 }
 
 impl Versioned for KeyRecord {
     const FORMAT_NAME: &str = "key record";
     const FORMAT_VERSION: u8 = 4;
 
-    fn to_bytes(&self) -> Bytes {
-        let version =
-            if self.has_extension() { Self::FORMAT_VERSION } else { KeyRecordV3::FORMAT_VERSION };
-        encode_value(&(version, self))
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(&self.optional)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(&mut self.optional)
     }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -48,24 +48,3 @@ impl From<KeyRecord> for super::KeyRecord {
         }
     }
 }
-
-impl super::KeyRecord {
-    /// Drops the times that version 2 lacks. Returns `None` if anything else would be lost.
-    pub(in crate::records) fn to_v2(&self) -> Option<KeyRecord> {
-        if self.changes.is_some() {
-            return None;
-        }
-        Some(KeyRecord {
-            invocations: self.invocations.to_v2(KeyAnswer::to_v2)?,
-            key: self.key.clone(),
-            last_upload_number: self.last_upload_number,
-            current: self.current,
-            object: self.object.clone(),
-            history: self.history.clone(),
-            uploads: self.uploads.clone(),
-            completions: self.completions.to_v2(),
-            last_forgotten_number: self.last_forgotten_number,
-            placement: self.placement.clone(),
-        })
-    }
-}

@@ -50,6 +50,7 @@ impl From<KeyRecord> for super::KeyRecord {
             changes: record.changes,
             restoration_count: record.restoration_count,
             extension: Extension::default(),
+            optional: Default::default(),
         }
     }
 }

@@ -33,8 +33,6 @@ pub struct WritePolicy {
     pub max_clock_lag: Duration,
     /// The part of `max_clock_lead` that a short outage explains as well as a jump of the clocks.
     pub possible_outage: Duration,
-    /// Whether nodes may run that take two objects with dates in one second for the same.
-    pub needs_distinct_seconds: bool,
 }
 
 impl WritePolicy {
@@ -49,7 +47,6 @@ impl WritePolicy {
             max_clock_lead: time.wall_time.duration_since(time.earliest),
             max_clock_lag: time.latest.duration_since(time.wall_time),
             possible_outage: time.earliest_after_outage.duration_since(time.earliest),
-            needs_distinct_seconds: false,
         }
     }
 

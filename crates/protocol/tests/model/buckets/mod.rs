@@ -11,7 +11,7 @@ use barrow_protocol::records::{BucketRecord, BucketSettings, KeyRecord, Versioni
 use barrow_types::Timestamp;
 use stateright::{Model, Property};
 
-use self::steps::{Request, Step};
+use self::steps::{Request, Step, create_version_2};
 use crate::{SAFETY, assert_caught, assert_safe, run_checker};
 
 const NAME: &str = "masters";
@@ -25,7 +25,7 @@ const ENABLE: Step = Step::Begin(Request::SetVersioning(true));
 const SUSPEND: Step = Step::Begin(Request::SetVersioning(false));
 
 fn create_scenario(flaw: Option<Flaw>, requests: &[Step]) -> Scenario {
-    Scenario { flaw, requests: requests.to_vec() }
+    Scenario { flaw, requests: requests.to_vec(), frozen_change: None }
 }
 
 #[test]
@@ -52,14 +52,16 @@ fn copy_that_a_request_uses_is_safe() {
 }
 
 #[test]
-fn gateways_of_cluster_version_2_stay_safe() {
-    for request in [Request::Delete, Request::SetVersioning(true)] {
-        for others in [
-            [Step::Finish, Step::BeginPut(ADDED), Step::ListExpansion],
-            [DELETE, Step::Create, Step::BeginPut(OTHER)],
+fn frozen_change_that_release_0_2_0_has_left_is_safe() {
+    for frozen_change in [Some(0), Some(1)] {
+        for requests in [
+            [Step::Finish, ENABLE, Step::BeginPut(ADDED), Step::ListExpansion],
+            [Step::Finish, DELETE, Step::Create, Step::BeginPut(OTHER)],
         ] {
-            let requests = [&[Step::FreezeHome(request)][..], &others].concat();
-            assert_safe(run_checker(create_scenario(None, &requests)));
+            assert_safe(run_checker(Scenario {
+                frozen_change,
+                ..create_scenario(None, &requests)
+            }));
         }
     }
 }
@@ -107,6 +109,8 @@ enum Flaw {
 struct Scenario {
     flaw: Option<Flaw>,
     requests: Vec<Step>,
+    /// The index of the kind of change for which the initial record is frozen.
+    frozen_change: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,7 +182,17 @@ impl Model for Scenario {
         without_copy.records[HOME].create_bucket(NAME, "", Timestamp(0), &Default::default());
         let mut with_copy = without_copy.clone();
         with_copy.records[OTHER] = with_copy.records[HOME].clone();
-        vec![without_copy, with_copy]
+        let mut states = vec![without_copy, with_copy];
+        if self.frozen_change.is_some() {
+            let home = &states[0].records[HOME];
+            let frozen =
+                create_version_2(home.get_revision() + 1, home.get_bucket(), self.frozen_change);
+            states.iter_mut().for_each(|state| state.records[HOME] = frozen.clone());
+            let mut with_frozen_copy = states[0].clone();
+            with_frozen_copy.records[OTHER] = frozen;
+            states.push(with_frozen_copy);
+        }
+        states
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

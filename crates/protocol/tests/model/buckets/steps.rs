@@ -59,15 +59,11 @@ pub enum Step {
     CopyRecord(BucketRecord, usize),
     LoseHome,
 
-    FreezeHome(Request),
-    ReadMapToFreeze(Request, BucketRecord),
-    FreezeCopies(Request, BucketRecord, std::ops::Range<usize>),
-
     Ended,
 }
 
 /// Decodes the record that release 0.2.0 writes. `change` is the index of its variant.
-fn create_version_2(
+pub(super) fn create_version_2(
     revision: u64,
     bucket: Option<&BucketInfo>,
     change: Option<u8>,
@@ -99,7 +95,6 @@ impl State {
         self.run_put_step(flaw, step)
             .or_else(|| self.run_change_step(flaw, Invocation::from_identity(&index), step))
             .or_else(|| self.run_membership_step(flaw, step))
-            .or_else(|| self.run_version_2_step(step))
     }
 
     fn read_home(&mut self, flaw: Option<Flaw>) -> &mut BucketRecord {
@@ -286,43 +281,6 @@ impl State {
                 self.records[HOME] = self.records[OTHER].clone();
                 self.map.is_home_retired = true;
                 Step::Ended
-            }
-            _ => return None,
-        })
-    }
-
-    fn run_version_2_step(&mut self, step: &Step) -> Option<Step> {
-        let (set_count, home) = (self.map.count_sets(), &mut self.records[HOME]);
-        Some(match step.clone() {
-            // The old program cannot read a record of version 3.
-            Step::FreezeHome(request) if home.get_changed_name().is_none() => {
-                let change = Some(u8::from(request != Request::Delete));
-                let frozen = create_version_2(home.get_revision() + 1, home.get_bucket(), change);
-                home.freeze_bucket(&request.create_change(home.get_bucket()?));
-                assert_eq!(*home, frozen, "both programs must freeze a bucket alike");
-                Step::ReadMapToFreeze(request, home.clone())
-            }
-            Step::ReadMapToFreeze(request, frozen) => {
-                Step::FreezeCopies(request, frozen, OTHER..set_count)
-            }
-            Step::FreezeCopies(request, frozen, sets) if !sets.is_empty() => {
-                self.records[sets.start].merge_record(&frozen);
-                let is_last = sets.len() == 1 && request == Request::Delete;
-                let running_epoch =
-                    self.key.find_upload(UPLOAD).and_then(|it| it.get_running_epoch());
-                if let Some(epoch) = running_epoch.filter(|_| is_last) {
-                    self.key.reopen_upload(UPLOAD, epoch);
-                }
-                if self.records[sets.start] != frozen || is_last && self.key.get_object().is_some()
-                {
-                    return Some(Step::Ended);
-                }
-                Step::FreezeCopies(request, frozen, sets.start + 1..sets.end)
-            }
-            Step::FreezeCopies(request, frozen, _) if *home == frozen => {
-                let (revision, bucket) = (frozen.get_revision() + 1, frozen.get_bucket()?);
-                *home = create_version_2(revision, request.change_bucket(bucket).as_ref(), None);
-                self.acknowledge_revision(revision)
             }
             _ => return None,
         })

@@ -7,7 +7,7 @@
 use std::array;
 
 use barrow_protocol::versions::{
-    PartListing, Rank, SigningTime, build_version_above, get_first_counter, rank_attempt,
+    MARKED_FIRST_COUNTER, PartListing, Rank, SigningTime, build_version_above, rank_attempt,
 };
 
 use super::*;
@@ -196,7 +196,7 @@ impl Model for Safeguards {
                 |signing_second| Request { signing_second, counter, ..Request::default() };
             orders.map(|seconds| Requests(seconds.map(create_request)))
         };
-        [3, 4].map(get_first_counter).map(list_states).concat()
+        [0, MARKED_FIRST_COUNTER].map(list_states).concat()
     }
 
     fn actions(&self, _: &Requests, indexes: &mut Vec<usize>) {

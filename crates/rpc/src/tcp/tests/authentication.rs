@@ -35,43 +35,43 @@ async fn peers_connect_only_if_their_version_ranges_overlap() {
         versions
     };
     let server =
-        TestServer::start(TcpOptions { versions: create_versions(3, 4), ..create_options() });
+        TestServer::start(TcpOptions { versions: create_versions(5, 6), ..create_options() });
     let get_options = |write, newest| TcpOptions {
         versions: create_versions(write, newest),
         ..server.get_options(CLIENT)
     };
-    assert_refused(get_options(2, 2), SERVER, "versions 3..=4, but this node accepts 2..=2").await;
-    assert_refused(get_options(5, 6), SERVER, "versions 3..=4, but this node accepts 5..=6").await;
-    for (write, newest) in [(2, 3), (3, 4), (4, 5), (2, 9)] {
+    assert_refused(get_options(4, 4), SERVER, "versions 5..=6, but this node accepts 4..=4").await;
+    assert_refused(get_options(7, 8), SERVER, "versions 5..=6, but this node accepts 7..=8").await;
+    for (write, newest) in [(4, 5), (5, 6), (6, 7), (4, 11)] {
         TcpTransport::new(get_options(write, newest)).call(SERVER, "request".into()).await.unwrap();
     }
-    assert_eq!(server.transport.get_versions().get_write_version(), 4);
+    assert_eq!(server.transport.get_versions().get_write_version(), 6);
 }
 
 #[tokio::test]
 async fn an_older_peer_is_no_longer_called_when_the_required_version_rises() {
     let server = TestServer::start(TcpOptions {
-        versions: NodeVersions::with_newest(2),
+        versions: NodeVersions::with_newest(4),
         ..create_options()
     });
-    let versions = NodeVersions::with_newest(3);
+    let versions = NodeVersions::with_newest(5);
     let client =
         TcpTransport::new(TcpOptions { versions: versions.clone(), ..server.get_options(CLIENT) });
     client.call(SERVER, "request".into()).await.unwrap();
-    versions.merge_version(ClusterVersion { required: 3, write: 2 }).unwrap();
+    versions.merge_version(ClusterVersion { required: 5, write: 4 }).unwrap();
     let error = client.call(SERVER, "request".into()).await.unwrap_err();
-    assert!(error.to_string().contains("this node accepts 3..=3"), "{error}");
+    assert!(error.to_string().contains("this node accepts 5..=5"), "{error}");
 }
 
 #[tokio::test]
 async fn an_older_peer_loses_its_connection_when_the_required_version_rises() {
-    let versions = NodeVersions::with_newest(3);
+    let versions = NodeVersions::with_newest(5);
     let server = TestServer::start(TcpOptions { versions: versions.clone(), ..create_options() });
     let options =
-        TcpOptions { versions: NodeVersions::with_newest(2), ..server.get_options(CLIENT) };
+        TcpOptions { versions: NodeVersions::with_newest(4), ..server.get_options(CLIENT) };
     let client = TcpTransport::new(options);
     client.call(SERVER, "request".into()).await.unwrap();
-    versions.merge_version(ClusterVersion { required: 3, write: 2 }).unwrap();
+    versions.merge_version(ClusterVersion { required: 5, write: 4 }).unwrap();
     for _ in 0..2 {
         assert_ne!(client.call(SERVER, "request".into()).await, Ok("request".into()));
     }

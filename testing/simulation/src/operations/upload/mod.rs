@@ -7,8 +7,6 @@ pub mod races;
 pub mod replacements;
 pub mod resumption;
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -40,8 +38,6 @@ pub struct Upload<'a> {
     start_tick: Tick,
     /// A presigned request states no signing time.
     is_presigned: bool,
-    /// The parts that a resuming client may list in Complete although no attempt was acknowledged.
-    unacknowledged_parts: RefCell<BTreeSet<PartNumber>>,
 }
 
 /// Runs an upload without races, and returns whether it was published.
@@ -103,17 +99,7 @@ impl<'a> Upload<'a> {
             mark_rare_branch!("an upload is placed on another set than its home");
         }
         let set = workload.world.find_set(&key.name, id);
-        let unacknowledged_parts = RefCell::default();
-        Ok(Some(Self {
-            workload,
-            key,
-            set,
-            id,
-            start,
-            start_tick,
-            is_presigned,
-            unacknowledged_parts,
-        }))
+        Ok(Some(Self { workload, key, set, id, start, start_tick, is_presigned }))
     }
 
     /// Returns an upload and its parts, if all were acknowledged.
@@ -172,7 +158,6 @@ impl<'a> Upload<'a> {
         let reply = reply.await;
         tracing::info!(%id, number, md5 = ?payload.md5[..2], is_valid, ?reply, "part");
         reply.result?;
-        self.unacknowledged_parts.borrow_mut().remove(&number);
         contents.record_acknowledgement(&self.key.name, &payload, Some((id, number)), false);
         Ok(())
     }
@@ -216,15 +201,6 @@ impl<'a> Upload<'a> {
         self.set.find_losses(self.start).len() > WRITE_QUORUM - READ_QUORUM
     }
 
-    /// Before cluster version 4, ListParts also shows an unacknowledged part with 8 shards, which
-    /// one loss makes unreadable.
-    fn has_lost_unacknowledged_part(&self, part: &ListedPart) -> bool {
-        self.workload.world.parameters.has_old_programs
-            && self.unacknowledged_parts.borrow().contains(&part.number)
-            && !self.set.find_losses(self.start).is_empty()
-            && count_shards(self.set, UploadRef::new(&self.key.name, self.id), part) < READ_QUORUM
-    }
-
     /// Returns whether the upload was published. Only if it `has_rival` may it fail definitely.
     async fn complete(&self, parts: &[Payload], has_rival: bool) -> Result<bool> {
         let Self { workload, key, id, start, .. } = *self;
@@ -242,11 +218,6 @@ impl<'a> Upload<'a> {
         match reply.result {
             Err(StoreError::NoSuchUpload) if has_rival => Ok(false),
             Err(StoreError::InvalidPart { .. }) if has_rival || self.may_have_lost_parts() => {
-                Ok(false)
-            }
-            Err(StoreError::InvalidPart { number, .. })
-                if self.has_lost_unacknowledged_part(&listed[usize::from(number) - 1]) =>
-            {
                 Ok(false)
             }
             Ok(_) => self.check_durability("P3", &listed, race_start).map(|()| true),

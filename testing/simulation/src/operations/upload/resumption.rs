@@ -49,7 +49,6 @@ pub async fn resume_after_crash(workload: &Workload<'_>, key: &Key) -> Result<bo
     let (world, random) = (workload.world, &workload.world.random);
     let parts = [upload.generate_parts(), upload.generate_parts()].concat();
     let (sent, mut listed) = (build_part_list(&parts), Vec::new());
-    upload.unacknowledged_parts.borrow_mut().extend(sent.iter().map(|part| part.number));
     for remaining_count in (0..=random.generate_in(1..=MAX_CRASH_COUNT)).rev() {
         let missing = (1..).zip(&parts).zip(&sent).filter(|(_, part)| !listed.contains(*part));
         let client = upload.store_parts(missing.map(|(part, _)| part));
