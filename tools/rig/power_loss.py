@@ -21,13 +21,17 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-import hdd
+from barrow_cluster import BarrowCluster
 from botocore.exceptions import BotoCoreError, ClientError
-from disks import map_disks
-from processes import wait_until
+from disk_sets import HardDiskSet
+from harness import create_scratch_directory, find_server_binary
+from hdd import UNTHROTTLED, HardDisk
+from options import create_parser, parse_options
+from processes import map_concurrently, wait_until
 from profiles import MIB, NODE_COUNT, Variant
-from restarts import create_client, create_scratch_directory, parse_restart_options
-from systems import Cluster, start_barrow
+from reports import Report
+from s3_client import create_client
+from server_cluster import Cluster, Launcher
 
 BUCKET = "power-loss"
 WRITE_QUORUM = 9
@@ -111,13 +115,11 @@ class Load:
 
 
 def cut_power_under_load(
-    load: Load, cluster: Cluster, disks: list[hdd.HardDisk], faults: dict[str, bool]
+    load: Load, cluster: Cluster, disk_set: HardDiskSet, faults: dict[str, bool]
 ) -> None:
     generator = random.Random(load.seed)
     part_count = generator.randint(1, MAX_PARTS_BEFORE_CUT)
-    for disk in disks:
-        disk.set_faults(faults)
-    time.sleep(hdd.CONTROL_RELOAD_DELAY_S)
+    disk_set.set_all_faults(faults)
     with concurrent.futures.ThreadPoolExecutor(len(PUT_SIZES) + UPLOAD_COUNT) as executor:
         futures = [executor.submit(load.put_objects, size) for size in PUT_SIZES]
         futures += [executor.submit(load.upload_masters, index) for index in range(UPLOAD_COUNT)]
@@ -125,10 +127,8 @@ def cut_power_under_load(
             wait_until(lambda: load.part_count >= part_count, f"{part_count} parts", [])
             time.sleep(generator.uniform(0, MAX_CUT_DELAY_S))
         finally:
-            for disk in disks:
-                disk.set_faults({"power_loss": True})
             # The nodes outlive their disks, so they can also mistake an I/O error for success.
-            time.sleep(hdd.CONTROL_RELOAD_DELAY_S)
+            disk_set.set_all_faults({"power_loss": True})
             load.is_cut.set()
             for pid in cluster.pids:
                 os.kill(pid, signal.SIGKILL)
@@ -136,7 +136,7 @@ def cut_power_under_load(
         future.result()
 
 
-def check_shard_files(load: Load, disks: list[hdd.HardDisk]) -> None:
+def check_shard_files(load: Load, disks: list[HardDisk]) -> None:
     """Count shards before any node starts, because repair would replace a missing one."""
     counts: collections.Counter[tuple[str, str]] = collections.Counter()
     for upload in load.uploads.values():
@@ -168,57 +168,50 @@ def check_objects(client: Any, uploads: list[Upload], objects: dict[str, str]) -
         raise Violation(f"acknowledged data is unavailable: {error}") from error
 
 
-def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: dict) -> None:
-    root, log_file = create_scratch_directory(stack, options)
-    mount_points = [root / "cluster" / f"node{index}" / "disk0" for index in range(NODE_COUNT)]
-    disks = []
-    for index, mount_point in enumerate(mount_points):
-        mount_point.mkdir(parents=True)
-        arguments = (options.server_cpus, root / f"disk{index}", options.time_scale)
-        disks.append(hdd.HardDisk(stack, options.binary_directory, *arguments))
-    indexes = range(NODE_COUNT)
-    map_disks(lambda i: disks[i].create_file_system(options.file_system, mount_points[i]), indexes)
-    variant = Variant("power-loss", "", "hddsim")
+def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: Report) -> None:
+    root, log_file = stack.enter_context(create_scratch_directory(options.tmpfs_directory))
+    disk_set = HardDiskSet(stack, options, Variant("power-loss", "", "hddsim"), root)
+    disk_set.attach_disks(has_file_systems=True)
 
     load: Load | None = None
     all_objects: dict[str, str] = {}
     while True:
         with contextlib.ExitStack() as processes:
-            cluster = start_barrow(processes, options, variant, root / "cluster", 0, log_file)
+            cluster = BarrowCluster(Launcher(processes, options, disk_set, log_file))
             node_index = report["cuts"] % NODE_COUNT
             client = create_client(cluster, node_index, attempt_count=5)
             if load is None:
                 client.create_bucket(Bucket=BUCKET)
             else:
-                uploads = [it for it in load.uploads.values() if it.key not in load.objects]
+                uploads = [
+                    upload for key, upload in load.uploads.items() if key not in load.objects
+                ]
                 check_objects(client, [upload for upload in uploads if upload.parts], load.objects)
                 all_objects |= load.objects
             if report["cuts"] == options.cuts:
                 return check_objects(client, [], all_objects)
             seed = f"{options.seed}-{report['cuts']}"
             load = Load(create_client(cluster, node_index, attempt_count=1), seed)
-            cut_power_under_load(load, cluster, disks, {"ignore_flushes": options.ignore_flushes})
+            cut_power_under_load(
+                load, cluster, disk_set, {"ignore_flushes": options.ignore_flushes}
+            )
         report["cuts"] += 1
         report["acknowledged_parts"] += load.part_count
         report["acknowledged_objects"] += len(load.objects)
-        map_disks(hdd.HardDisk.discard_host_state, disks)
-        for disk in disks:
-            disk.set_faults(hdd.UNTHROTTLED)
-        time.sleep(hdd.CONTROL_RELOAD_DELAY_S)
-        map_disks(
-            lambda i: disks[i].mount_file_system(options.file_system, mount_points[i]), indexes
-        )
-        check_shard_files(load, disks)
+        map_concurrently(HardDisk.discard_host_state, disk_set.disks)
+        disk_set.set_all_faults(UNTHROTTLED)
+        map_concurrently(HardDisk.mount_file_system, disk_set.disks)
+        check_shard_files(load, disk_set.disks)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__, time_scale=2)
     add_option = parser.add_argument
     add_option("--cuts", type=int, default=100)
     add_option("--seed", type=int, default=1)
-    add_option("--time-scale", type=int, default=2, help="slowdown of each disk under load")
     add_option("--ignore-flushes", action="store_true", help="disks ignore FLUSH, so the run fails")
-    options = parse_restart_options(parser)
+    options = parse_options(parser)
+    options.server_binary = find_server_binary("barrow")
 
     report = {"file_system": options.file_system, "seed": options.seed, "violation": None}
     report |= dict.fromkeys(("cuts", "acknowledged_parts", "acknowledged_objects"), 0)

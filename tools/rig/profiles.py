@@ -1,4 +1,4 @@
-"""The workloads of run.py."""
+"""The description of a workload, and the workloads of run.py."""
 
 import dataclasses
 from typing import Any
@@ -16,15 +16,18 @@ class Variant:
     load_arguments: str
     storage: str = "faultfs"
     part_size: int = 8 * MIB
-    faults: tuple = ()
+    # Any of "dead" and "trickle"; on faultfs also "straggle", and on hddsim "moving" and "aged".
+    faults: tuple[str, ...] = ()
     # Permits per node to run with; 0 selects the system's default admission.
-    permits: tuple = (0,)
-    # Arguments of a second s3load, which uploads first and reads during the ingest phase.
-    reader_arguments: str = ""
+    permits: tuple[int, ...] = (0,)
     # Barrow's configuration keys, each as KEY=VALUE.
-    settings: tuple = ()
+    settings: tuple[str, ...] = ()
     # Whether clients and nodes all connect with TLS.
     uses_tls: bool = False
+
+    @property
+    def shard_size(self) -> int:
+        return self.part_size // DATA_SHARD_COUNT
 
 
 CPU_LOAD = "--clients 24 --parts-in-flight 8 --parts 16"
@@ -51,16 +54,6 @@ PROFILES = {
         Variant("12x", "--clients 288 --parts 16 --deadline 80", **PEAK_OPTIONS),
     ],
     "hdd": [Variant("default", HDD_LOAD, "hddsim", 64 * MIB)],
-    "hdd-degraded": [
-        Variant(
-            "default",
-            f"{HDD_LOAD} --deadline 120",
-            "hddsim",
-            64 * MIB,
-            faults=("trickle", "dead"),
-            reader_arguments="--clients 8 --parts 4 --readers 3 --read-window 40",
-        )
-    ],
     "small": [
         Variant(size, f"--clients 96 --object-size {size} --objects-per-client {count}", "tmpfs")
         for size, count in (("4KiB", 300), ("1MiB", 100))

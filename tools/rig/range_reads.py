@@ -4,30 +4,23 @@
 Takes the options of run.py, with `--system barrow --profile hdd`. It needs boto3.
 """
 
-import argparse
-import contextlib
-import functools
 import itertools
 import random
 import statistics
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-import boto3
-import run
-from botocore.config import Config
-from disks import apply_faults, create_hard_disk, drop_page_caches, map_disks
-from hdd import HardDisk
-from maintenance import refill_disk
-from profiles import MIB, Variant
-from systems import Cluster
-
-Report = dict[str, Any]
+from harness import Run
+from processes import map_concurrently
+from profiles import MIB, NODE_COUNT, Variant
+from refill import measure_refill
+from reports import Report
+from run import run_profile
+from s3_client import create_client
+from server_cluster import Cluster
 
 BUCKET = "masters"
 MASTER_COUNT = 8
@@ -36,6 +29,7 @@ PART_SIZE = 64 * MIB
 RANGE_SIZE = 2 * MIB
 PLAYER_COUNT = 2
 PHASE_SECONDS = 15
+REFILL_TIMEOUT_S = 600
 VARIANT = Variant("ranges", "", "hddsim", PART_SIZE, settings=("storage.require_mount_point=true",))
 
 
@@ -45,17 +39,7 @@ class Masters:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.random = random.Random(seed)
         self.content = self.random.randbytes(PART_SIZE) * 2
-        self.clients = [
-            boto3.client(
-                "s3",
-                endpoint_url=f"http://{endpoint.removeprefix('http://')}",
-                aws_access_key_id=cluster.access_key,
-                aws_secret_access_key=cluster.secret_key,
-                region_name="us-east-1",
-                config=Config(response_checksum_validation="when_required"),
-            )
-            for endpoint in cluster.endpoints
-        ]
+        self.clients = [create_client(cluster, index, 5) for index in range(NODE_COUNT)]
 
     def get_content(self, master: int, part: int, offset: int, size: int) -> bytes:
         start = master * PART_COUNT + part + offset
@@ -109,35 +93,22 @@ def measure_latency(masters: Masters, task: Callable[[], Any]) -> Report:
     return latencies | {"read_count": len(durations), "task": running.result()}
 
 
-def run_workload(
-    outer_stack: contextlib.ExitStack,
-    stack: contextlib.ExitStack,
-    options: argparse.Namespace,
-    variant: Variant,
-    cluster: Cluster,
-    disks: list[HardDisk],
-    seed: int,
-) -> Report:
-    # The spare disk must outlive the servers, which `stack` stops.
-    directory = outer_stack.enter_context(tempfile.TemporaryDirectory(dir=options.tmpfs_directory))
-    spare_disk = create_hard_disk(outer_stack, options, Path(directory) / "spare")
-    stack.callback(spare_disk.unmount_file_system)
-    masters = Masters(cluster, seed)
+def run_workload(run: Run) -> Report:
+    masters = Masters(run.cluster, run.seed)
     masters.clients[0].create_bucket(Bucket=BUCKET)
-    map_disks(masters.upload_master, range(MASTER_COUNT))
+    map_concurrently(masters.upload_master, range(MASTER_COUNT))
     tasks: dict[str, Callable[[], Any]] = {
         "alone": lambda: time.sleep(PHASE_SECONDS),
-        "downloads": lambda: len(map_disks(masters.download_master, range(MASTER_COUNT))),
-        "refill": lambda: refill_disk(options, variant, disks, spare_disk)[0],
+        "downloads": lambda: len(map_concurrently(masters.download_master, range(MASTER_COUNT))),
+        "refill": lambda: measure_refill(run, 0, REFILL_TIMEOUT_S)[1],
     }
     report: Report = {}
     for name, task in tasks.items():
-        drop_page_caches(options, variant, disks)
-        apply_faults(options, variant, disks, throttled=True)
+        run.disk_set.drop_page_caches()
+        run.disk_set.apply_faults(is_throttled=True)
         report[name] = measure_latency(masters, task)
     return report | {"s3load_exit_status": 0}
 
 
 if __name__ == "__main__":
-    with contextlib.ExitStack() as main_stack:
-        sys.exit(run.main({"hdd": [VARIANT]}, functools.partial(run_workload, main_stack)))
+    sys.exit(run_profile(__doc__, {"hdd": [VARIANT]}, run_workload))

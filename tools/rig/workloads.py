@@ -5,23 +5,18 @@ Takes the options of run.py. `--variant` selects one workload. BARROW_BIN must b
 system, because `barrow bench` generates most of the load.
 """
 
-import argparse
-import contextlib
 import json
 import os
 import shlex
 import signal
 import subprocess
 import sys
-from typing import Any
 
-import run
-from disks import FaultDisk
+from harness import Run
 from processes import start_process
 from profiles import CPU_LOAD, DATA_SHARD_COUNT, NODE_COUNT, Variant
-from systems import Cluster
-
-Report = dict[str, Any]
+from reports import Report
+from run import run_profile
 
 PAYLOAD_MODES = ("unsigned", "signed", "unsigned-trailer", "signed-chunks", "signed-trailer")
 DEAD_NODE_COUNT = NODE_COUNT - DATA_SHARD_COUNT
@@ -38,48 +33,32 @@ WORKLOADS = [
 ]
 
 
-def run_bench(
-    stack: contextlib.ExitStack, options: argparse.Namespace, cluster: Cluster, load: list[str]
-) -> tuple[Report, int]:
-    """Return the report and the exit status of `barrow bench`."""
-    endpoints = (f"http://{endpoint.removeprefix('http://')}" for endpoint in cluster.endpoints)
-    command = [os.environ["BARROW_BIN"], "bench", "--json", "--keep", *load]
-    command += ["--endpoints", ",".join(endpoints)]
-    process = start_process(stack, options.load_cpus, command, stdout=subprocess.PIPE)
-    return json.load(process.stdout), process.wait()
+def run_bench(run: Run) -> Report:
+    cluster = run.cluster
+    command = [os.environ["BARROW_BIN"], "bench", "--json", "--keep"]
+    command += [f"--access-key={cluster.access_key}", f"--secret-key={cluster.secret_key}"]
+    command += ["--endpoints", ",".join(f"http://{address}" for address in cluster.addresses)]
+    command += shlex.split(f"{run.variant.load_arguments} {run.options.load_arguments}")
+    process = start_process(run.stack, run.options.load_cpus, command, stdout=subprocess.PIPE)
+    return {**json.loads(process.communicate()[0]), "s3load_exit_status": process.wait()}
 
 
-def read_with_dead_nodes(
-    stack: contextlib.ExitStack, options: argparse.Namespace, cluster: Cluster, load: list[str]
-) -> tuple[Report, int]:
+def read_with_dead_nodes(run: Run) -> Report:
     """Run s3load through 8 nodes, and kill the other 4 before its read phase."""
-    command = [options.binary_directory / "s3load", "--sync-phases", *load]
-    command += ["--endpoints", ",".join(cluster.endpoints[DEAD_NODE_COUNT:])]
-    process = start_process(
-        stack, options.load_cpus, command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    )
-    while (line := process.stdout.readline()).startswith("phase "):
-        if line.split()[1] == "read":
-            for pid in cluster.pids[:DEAD_NODE_COUNT]:
+    del run.cluster.addresses[:DEAD_NODE_COUNT]
+    load = run.start_load()
+    for phase in ("ingest", "read", "verify"):
+        load.wait_for_phase(phase)
+        if phase == "read":
+            for pid in run.cluster.pids[:DEAD_NODE_COUNT]:
                 os.kill(pid, signal.SIGKILL)
-        print(file=process.stdin, flush=True)
-    return json.loads(line), process.wait()
+        load.start_phase()
+    return load.read_report()
 
 
-def run_workload(
-    stack: contextlib.ExitStack,
-    options: argparse.Namespace,
-    variant: Variant,
-    cluster: Cluster,
-    _disks: list[FaultDisk],
-    _seed: int,
-) -> Report:
-    load = [f"--access-key={cluster.access_key}", f"--secret-key={cluster.secret_key}"]
-    load += shlex.split(f"{variant.load_arguments} {options.load_arguments}")
-    generate_load = read_with_dead_nodes if variant.name == "four-dead" else run_bench
-    report, exit_status = generate_load(stack, options, cluster, load)
-    return report | {"s3load_exit_status": exit_status}
+def run_workload(run: Run) -> Report:
+    return read_with_dead_nodes(run) if run.variant.name == "four-dead" else run_bench(run)
 
 
 if __name__ == "__main__":
-    sys.exit(run.main({"cpu": WORKLOADS}, run_workload))
+    sys.exit(run_profile(__doc__, {"cpu": WORKLOADS}, run_workload))

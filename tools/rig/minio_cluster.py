@@ -1,9 +1,6 @@
-"""Starts a 12-node cluster of each system under test."""
+"""A MinIO cluster of 12 nodes."""
 
-import contextlib
-import dataclasses
 import http.client
-import json
 import os
 import secrets
 import shutil
@@ -11,33 +8,25 @@ import ssl
 import subprocess
 from pathlib import Path
 
-from processes import start_process, terminate_process, wait_until
+from processes import wait_until
 from profiles import DATA_SHARD_COUNT, NODE_COUNT
+from server_cluster import Cluster, Launcher
 
 
-@dataclasses.dataclass
-class Cluster:
-    endpoints: list
-    pids: list
-    access_key: str
-    secret_key: str
-    ca_certificate: Path | None
-
-
-def create_minio_certificate(directory):
+def create_minio_certificate(directory: Path) -> Path:
     """Create a self-signed P-256 certificate in MinIO's `--certs-dir`, and return its path."""
     certificate = directory / "public.crt"
     (directory / "CAs").mkdir(parents=True)
     command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=minio", "-newkey", "ec"]
     command += ["-pkeyopt", "ec_paramgen_curve:P-256", "-addext", "subjectAltName=IP:127.0.0.1"]
     command += ["-addext", "basicConstraints=CA:FALSE"]
-    command += ["-keyout", directory / "private.key", "-out", certificate]
+    command += ["-keyout", str(directory / "private.key"), "-out", str(certificate)]
     subprocess.run(command, check=True, capture_output=True)
     shutil.copy(certificate, directory / "CAs")
     return certificate
 
 
-def is_minio_ready(endpoint, certificate):
+def is_minio_ready(endpoint: str, certificate: Path | None) -> bool:
     """Return whether the node at `endpoint` is initialized and has write quorum."""
     connection = http.client.HTTPConnection(endpoint, timeout=5)
     if certificate:
@@ -52,13 +41,15 @@ def is_minio_ready(endpoint, certificate):
         connection.close()
 
 
-def start_minio(stack, options, variant, directory, permits, log_file):
+def start_minio(launcher: Launcher) -> Cluster:
+    options, disk_set = launcher.options, launcher.disk_set
+    directory, variant = disk_set.cluster_directory, disk_set.variant
     endpoints = [f"127.0.0.1:{options.base_port + index}" for index in range(NODE_COUNT)]
     certificate = create_minio_certificate(directory / "certs") if variant.uses_tls else None
     scheme = "https" if certificate else "http"
     drives = [
-        f"{scheme}://{endpoint}{directory}/node{index}/disk0"
-        for index, endpoint in enumerate(endpoints)
+        f"{scheme}://{endpoint}{mount_point}"
+        for endpoint, mount_point in zip(endpoints, disk_set.mount_points)
     ]
     access_key, secret_key = "benchmark", secrets.token_hex(16)
     environment = os.environ | {
@@ -70,17 +61,16 @@ def start_minio(stack, options, variant, directory, permits, log_file):
         "MINIO_CALLHOME_ENABLE": "off",
         "MINIO_STORAGE_CLASS_STANDARD": f"EC:{NODE_COUNT - DATA_SHARD_COUNT}",
     }
-    if permits:
+    if launcher.permits:
         # MinIO divides this value by the number of distinct host names, which is 1 here.
-        environment["MINIO_API_REQUESTS_MAX"] = str(permits)
-    popen_options = {"env": environment, "stdout": log_file, "stderr": log_file}
+        environment["MINIO_API_REQUESTS_MAX"] = str(launcher.permits)
     processes = []
     for endpoint in endpoints:
         # In a container, MinIO does not infer which loopback endpoint is its own.
         environment["_MINIO_SERVER_LOCAL"] = endpoint
         command = [options.server_binary, "server", "--address", endpoint]
         command += ["--certs-dir", directory / "certs", *drives]
-        processes.append(start_process(stack, options.server_cpus, command, **popen_options))
+        processes.append(launcher.start_server(command, environment))
     wait_until(
         lambda: all(is_minio_ready(endpoint, certificate) for endpoint in endpoints),
         "MinIO readiness",
@@ -88,33 +78,3 @@ def start_minio(stack, options, variant, directory, permits, log_file):
     )
     pids = [process.pid for process in processes]
     return Cluster(endpoints, pids, access_key, secret_key, certificate)
-
-
-def start_barrow(stack, options, variant, directory, permits, log_file):
-    command = [options.server_binary, "cluster", "up", "--dir", directory, "--nodes", NODE_COUNT]
-    command += ["--disks-per-node", 1, "--base-port", options.base_port]
-    if permits:
-        command += ["--set", f"admission.permits={permits}"]
-    command += [f"--set={setting}" for setting in variant.settings]
-    if variant.uses_tls:
-        command += ["--tls"]
-    if options.maintenance:
-        command += ["--set", "storage.require_mount_point=true"]
-    (directory / "cluster.json").unlink(missing_ok=True)
-    process = start_process(stack, options.server_cpus, command, stdout=log_file, stderr=log_file)
-    stack.callback(terminate_process, process)
-    manifest = {}
-
-    def load_manifest():
-        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
-            manifest.update(json.loads((directory / "cluster.json").read_text()))
-        return manifest
-
-    wait_until(load_manifest, "cluster.json", [process])
-    endpoints = [node["endpoint"] for node in manifest["nodes"]]
-    pids = [node["pid"] for node in manifest["nodes"]]
-    certificate = directory / "tls" / "ca.crt" if variant.uses_tls else None
-    return Cluster(endpoints, pids, manifest["access_key"], manifest["secret_key"], certificate)
-
-
-SYSTEMS = {"minio": start_minio, "barrow": start_barrow}
