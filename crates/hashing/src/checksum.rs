@@ -128,6 +128,7 @@ mod tests {
             md5: Md5::digest(body).into(),
             checksum: Some(compute_checksum(algorithm, body.as_bytes())),
             modified: Timestamp(0),
+            optional: Default::default(),
         };
         (1..).zip(bodies).map(describe_part).collect()
     }

@@ -35,6 +35,9 @@ pub use limit::{Limit, shrink_limits};
 pub use lock::{ObjectLock, Retention, RetentionMode};
 pub use manifest::{Manifest, ManifestFields};
 pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo};
-pub use part::{MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartInfo, PartNumber, PartVersion};
+pub use part::{
+    EncodedPartFields, MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartFields, PartInfo,
+    PartNumber, PartVersion,
+};
 pub use time::{TimeBounds, Timestamp};
 pub use version_id::{InvalidVersionId, VersionId};

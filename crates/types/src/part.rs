@@ -1,8 +1,11 @@
 //! Parts of an upload, and the hash of the manifest that lists them.
 
+mod encoding;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+pub use self::encoding::{EncodedPartFields, PartFields};
 use crate::{Checksum, Md5Digest, MemberIndex, SET_SIZE, Timestamp};
 
 pub const MAX_PART_COUNT: PartNumber = 10_000;
@@ -33,7 +36,8 @@ impl PartVersion {
 }
 
 /// One immutable attempt whose whole body was received and verified.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(from = "encoding::EncodedPart")]
 pub struct PartInfo {
     pub number: PartNumber,
     pub version: PartVersion,
@@ -42,6 +46,7 @@ pub struct PartInfo {
     pub md5: Md5Digest,
     pub checksum: Option<Checksum>,
     pub modified: Timestamp,
+    pub optional: EncodedPartFields,
 }
 
 /// SHA-256 of an encoded [`Manifest`](crate::Manifest).

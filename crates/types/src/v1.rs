@@ -28,7 +28,7 @@ impl From<PartInfo> for crate::PartInfo {
     fn from(part: PartInfo) -> Self {
         let PartInfo { number, counter, attempt_id, size, md5, checksum, modified } = part;
         let version = crate::PartVersion { counter, attempt_id };
-        Self { number, version, size, md5, checksum, modified }
+        Self { number, version, size, md5, checksum, modified, optional: Default::default() }
     }
 }
 

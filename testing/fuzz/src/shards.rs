@@ -40,6 +40,7 @@ pub fn create_footer() -> ShardFooter {
         md5: [4; 16],
         checksum: Some(Checksum { algorithm: ChecksumAlgorithm::Crc32, digest: vec![5; 4] }),
         modified: Timestamp(6),
+        optional: Default::default(),
     };
     let upload = UploadRef { register: RegisterId([7; 32]), id: UPLOAD_ID };
     ShardFooter { upload, part, shard_index: 0 }

@@ -4,7 +4,7 @@ mod audit_log;
 mod audit_marker;
 mod credential_audit;
 mod descriptors;
-mod first_release;
+mod old_peers;
 pub mod preparation;
 mod reload;
 mod scheduling;
@@ -76,6 +76,7 @@ pub async fn run_server(
     let hangups = signal(SignalKind::hangup())?;
     let config = arguments.config.load_config()?;
     let node_id = find_node(&config, &arguments.node)?;
+    old_peers::check_peer_releases(&config, node_id).await?;
     // Binding comes first, so that a second process for the same node never opens its disks.
     let (credentials, listeners) = prepare_node(&config, node_id)?;
     let log_guard = log_guard.insert(telemetry::install_logger(
@@ -85,7 +86,6 @@ pub async fn run_server(
     )?);
     let metrics = telemetry::install_metrics_recorder()?;
     let transport = create_transport(&config, node_id, &credentials);
-    first_release::check_first_release_peers(&config, node_id, &transport).await?;
     let node = start_node(&config, node_id, &transport, listeners.rpc);
     telemetry::start_workers(&node.cluster.workers, log_guard, metrics.clone());
     let reloader = Reloader::new(config.clone(), credentials, node.clone(), transport);

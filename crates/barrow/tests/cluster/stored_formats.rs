@@ -2,6 +2,8 @@
 //!
 //! `tests/data/` holds clusters that releases wrote. Never replace an archive. [`release`] adds one.
 
+mod frozen_buckets;
+mod old_peers;
 pub mod release;
 mod replaced_disk;
 mod state;
@@ -18,6 +20,7 @@ use barrow_types::version::NEWEST_VERSION;
 use serde::{Deserialize, Serialize};
 
 use self::state::{UploadState, VisibleState};
+use crate::clocks::{install_clock_files, set_clock_offset};
 use crate::{BUCKET, configure_cluster};
 
 /// Two stripes, the second of them short.
@@ -81,12 +84,19 @@ fn run_tar(cluster: &Cluster, mode: &str, archive: &Path, members: &[String]) ->
     Ok(())
 }
 
+/// Archives the disks and the configuration of a stopped cluster, and `other_files` beside them.
+fn create_archive(cluster: &Cluster, archive: &Path, other_files: &[&str]) -> Result<()> {
+    let disks = cluster.list_disks().into_iter().map(|disk| disk.id.as_str());
+    let members = disks.chain(["cluster.toml"]).chain(other_files.iter().copied());
+    run_tar(cluster, "-czf", archive, &Vec::from_iter(members.map(String::from)))
+}
+
 fn find_cluster_id_line(config: &str) -> Result<&str> {
     config.lines().find(|line| line.starts_with("id = ")).context("no cluster id")
 }
 
-/// Starts a cluster with new ports and credentials on the disks in `archive`.
-async fn start_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Result<Cluster> {
+/// Returns a stopped cluster with new ports and credentials on the disks in `archive`.
+async fn extract_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Result<Cluster> {
     let cluster = builder.with_setting("garbage.upload_expiry", "3650d").start().await?;
     cluster.kill_nodes(0..12).await?;
     cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
@@ -95,6 +105,11 @@ async fn start_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Resu
     let archived_config = fs::read_to_string(&cluster.config_path)?;
     let [new_id, archived_id] = [&config, &archived_config].map(|text| find_cluster_id_line(text));
     fs::write(&cluster.config_path, config.replace(new_id?, archived_id?))?;
+    Ok(cluster)
+}
+
+async fn start_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Result<Cluster> {
+    let cluster = extract_archived_cluster(builder, archive).await?;
     cluster.start_nodes(0..12).await?;
     cluster.wait_until_healthy().await?;
     Ok(cluster)
@@ -144,6 +159,9 @@ async fn archived_clusters_open_with_all_their_state() -> Result<()> {
         assert_eq!(VisibleState::read_from(&cluster.create_client()).await?, state);
         verify_maintenance(&cluster, &state, &completed.get_upload()).await?;
         verify_uploads(&cluster.create_client(), &state, &completed).await?;
+        let nodes = Vec::from_iter(0..12);
+        let has_risen = || release::has_write_version(&cluster, &nodes, NEWEST_VERSION);
+        wait_until("the version rises", has_risen).await?;
     }
     Ok(())
 }
@@ -189,6 +207,34 @@ async fn verify_uploads(
         let expected = generate_body(FIRST_PART_SIZE) + &generate_body(2000) + "end";
         assert!(client.get_object(BUCKET, &upload.key).await? == expected);
     }
+    Ok(())
+}
+
+/// Release 0.2.0 has stored no counted time, so the set must not take its first from the wall clocks.
+#[tokio::test]
+async fn upgrade_of_a_stopped_cluster_with_wrong_clocks_ends_no_retention() -> Result<()> {
+    let archive = get_archive_directory().join("two-sets/0.2.0.tar.gz");
+    let builder = configure_cluster().with_disks_per_node(2);
+    let mut cluster = extract_archived_cluster(builder, &archive).await?;
+    install_clock_files(&mut cluster)?;
+    (1..12).try_for_each(|index| set_clock_offset(&cluster, index, "+100y"))?;
+    cluster.start_nodes(0..12).await?;
+    cluster.wait_until_healthy().await?;
+    let client = cluster.create_node_client(0);
+    let versions = client.list_versions(HISTORY_BUCKET, 1000).await?;
+    let locked = versions.iter().find(|version| version.size == Some(70_000));
+    let locked = locked.context("the archive has no locked version")?;
+    let try_deletion = async || {
+        let deletion = client.delete_version(HISTORY_BUCKET, &locked.key, &locked.version_id);
+        deletion.await.unwrap_err()
+    };
+    try_deletion().await;
+    wait_until("the sets have a counted time", || async {
+        let output = cluster.try_command(&["admin", "status"]).await?;
+        Ok(String::from_utf8(output.stdout)?.contains("wall clocks: unconfirmed"))
+    })
+    .await?;
+    assert_eq!(try_deletion().await.get_code(), "AccessDenied");
     Ok(())
 }
 

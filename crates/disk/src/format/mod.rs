@@ -4,6 +4,7 @@ mod names;
 mod records;
 
 pub use names::*;
+#[cfg(test)]
 pub(crate) use records::v1;
 pub use records::v2::Label as LabelV2;
 pub use records::{Label, LabelFields, ScrubProgress, ShardFooter};

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use barrow_types::{
-    Checksum, ChecksumAlgorithm, ManifestHash, PartInfo, PartVersion, RegisterId, Timestamp,
-    UploadRef,
+    Checksum, ChecksumAlgorithm, EncodedPartFields, ManifestHash, PartInfo, PartVersion,
+    RegisterId, Timestamp, UploadRef,
 };
 use hex::FromHex;
 
@@ -113,6 +113,8 @@ impl UploadFile {
 }
 
 fn parse_part(stem: &str) -> Option<PartInfo> {
+    let (stem, optional) = stem.split_once('+').unwrap_or((stem, ""));
+    let optional = EncodedPartFields(hex::decode(optional).ok()?.into());
     let mut fields = stem.splitn(7, '-');
     let number = fields.next()?.parse().ok()?;
     let counter = fields.next()?.parse().ok()?;
@@ -125,7 +127,7 @@ fn parse_part(stem: &str) -> Option<PartInfo> {
         None => None,
     };
     let version = PartVersion { counter, attempt_id };
-    Some(PartInfo { number, version, size, md5, checksum, modified })
+    Some(PartInfo { number, version, size, md5, checksum, modified, optional })
 }
 
 fn parse_fingerprints(stem: &str) -> Option<ObjectFingerprints> {
@@ -159,6 +161,9 @@ impl fmt::Display for UploadFile {
         if let Some(Checksum { algorithm, digest }) = &part.checksum {
             let entry = CHECKSUM_NAMES.iter().find(|(known, _)| known == algorithm);
             write!(formatter, "-{}-{}", entry.ok_or(fmt::Error)?.1, hex::encode(digest))?;
+        }
+        if !part.optional.0.is_empty() {
+            write!(formatter, "+{}", hex::encode(&part.optional.0))?;
         }
         write!(formatter, ".{extension}")
     }

@@ -214,7 +214,15 @@ pub fn encode_part(number: PartNumber, counter: u32, size: u64) -> (PartInfo, By
     encoder.push_chunk(body.into());
     let shard = encoder.finish()[version.get_shard_index(MEMBER)].concat();
     (
-        PartInfo { number, version, size, md5: [9; 16], checksum: None, modified: Timestamp(1) },
+        PartInfo {
+            number,
+            version,
+            size,
+            md5: [9; 16],
+            checksum: None,
+            modified: Timestamp(1),
+            optional: Default::default(),
+        },
         shard.into(),
     )
 }

@@ -1,4 +1,6 @@
-use barrow_types::{Checksum, ChecksumAlgorithm, PartInfo, PartVersion, Timestamp};
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, EncodedPartFields, PartInfo, PartVersion, Timestamp,
+};
 
 use super::fixture::*;
 use crate::*;
@@ -11,6 +13,7 @@ fn create_longest_part() -> PartInfo {
         md5: [0xff; 16],
         checksum: Some(Checksum { algorithm: ChecksumAlgorithm::Sha256, digest: vec![0xab; 32] }),
         modified: Timestamp(u64::MAX),
+        optional: EncodedPartFields([0xcd; EncodedPartFields::MAX_LENGTH].into()),
     }
 }
 

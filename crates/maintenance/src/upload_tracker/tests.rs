@@ -64,7 +64,15 @@ fn record_examination(
 ) {
     let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
     let create_part = |(number, &holder_count): (PartNumber, &usize)| ResolvedPart {
-        info: PartInfo { number, version, size: 1, md5: [0; 16], checksum: None, modified },
+        info: PartInfo {
+            number,
+            version,
+            size: 1,
+            md5: [0; 16],
+            checksum: None,
+            modified,
+            optional: Default::default(),
+        },
         holders: (0..holder_count).collect(),
         pending: writers - (0..holder_count).collect(),
         corrupt: MemberSet::EMPTY,

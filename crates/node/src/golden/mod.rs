@@ -27,7 +27,7 @@ use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
 use barrow_types::version::NEWEST_VERSION;
 use barrow_types::{
-    Manifest, ManifestFields, RegisterId, Retirements, SetGeneration, SetId, UploadRef,
+    Manifest, ManifestFields, PartFields, RegisterId, Retirements, SetGeneration, SetId, UploadRef,
 };
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -159,6 +159,7 @@ fn formats_match_the_golden_file() {
     digests.add_optional_fields::<KeyFields>("key record");
     digests.add_optional_fields::<LabelFields>("disk label");
     digests.add_optional_fields::<ManifestFields>("manifest");
+    digests.add_optional_fields::<PartFields>("part");
 
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));

@@ -43,7 +43,15 @@ mod tests {
 
     fn create_part(missing_member: MemberIndex) -> ResolvedPart {
         let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
-        let info = PartInfo { number: 1, version, size: 1, md5: [0; 16], checksum: None, modified };
+        let info = PartInfo {
+            number: 1,
+            version,
+            size: 1,
+            md5: [0; 16],
+            checksum: None,
+            modified,
+            optional: Default::default(),
+        };
         ResolvedPart::new(info, !MemberSet::from_iter([missing_member]), MemberSet::EMPTY)
     }
 

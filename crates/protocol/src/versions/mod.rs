@@ -271,13 +271,22 @@ pub fn needs_markers(version: PartVersion) -> bool {
 }
 
 /// Returns whether members record that their commit of the attempt `version` can never count.
+/// Only a gateway of release 0.4.0 whose write version is below 4 sends such an attempt.
 pub fn needs_refusals(version: PartVersion) -> bool {
     version.counter == FIRST_COUNTER
 }
 
 /// Returns the refusal of the attempt `version` for a member that may not know its content.
 pub fn describe_abandonment(number: PartNumber, version: PartVersion) -> PartInfo {
-    PartInfo { number, version, size: 0, md5: [0; 16], checksum: None, modified: Timestamp(0) }
+    PartInfo {
+        number,
+        version,
+        size: 0,
+        md5: [0; 16],
+        checksum: None,
+        modified: Timestamp(0),
+        optional: Default::default(),
+    }
 }
 
 /// Returns whether the attempt `version` found no other attempt of its part.

@@ -22,7 +22,15 @@ impl Set {
     fn commit_attempt(&mut self, counter: u32, content: u8, members: Range<usize>) -> PartInfo {
         let version = PartVersion { counter, attempt_id: counter.into() };
         let (md5, modified) = ([content; 16], Timestamp(0));
-        let part = PartInfo { number: 1, version, size: 1, md5, checksum: None, modified };
+        let part = PartInfo {
+            number: 1,
+            version,
+            size: 1,
+            md5,
+            checksum: None,
+            modified,
+            optional: Default::default(),
+        };
         self.0[members].iter_mut().for_each(|inventory| inventory.committed.push(part.clone()));
         part
     }
@@ -89,7 +97,15 @@ fn create_timing(
 fn create_replacement(index: u32, content: u8, second: u64) -> PartInfo {
     let version = PartVersion { counter: MIN_REPLACEMENT_COUNTER + index, attempt_id: 1 << 63 };
     let (md5, modified) = ([content; 16], Timestamp(second * 1000));
-    PartInfo { number: 1, version, size: 1, md5, checksum: None, modified }
+    PartInfo {
+        number: 1,
+        version,
+        size: 1,
+        md5,
+        checksum: None,
+        modified,
+        optional: Default::default(),
+    }
 }
 
 #[test]

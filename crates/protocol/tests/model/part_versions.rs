@@ -225,7 +225,15 @@ struct State {
 
 fn create_part(version: PartVersion) -> PartInfo {
     let md5 = [version.attempt_id as u8; 16];
-    PartInfo { number: PART, version, size: 1, md5, checksum: None, modified: Timestamp(0) }
+    PartInfo {
+        number: PART,
+        version,
+        size: 1,
+        md5,
+        checksum: None,
+        modified: Timestamp(0),
+        optional: Default::default(),
+    }
 }
 
 fn get_attempt_index(part: &PartInfo) -> usize {

@@ -17,7 +17,7 @@ use barrow_protocol::versions::{
 use barrow_rpc::{RpcError, Stream};
 use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{PartVersion, WRITE_QUORUM, mark_rare_branch};
+use barrow_types::{PartVersion, WRITE_QUORUM};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
@@ -207,8 +207,7 @@ impl ShardReceiver<'_> {
     /// The caller must still have the shard registered or committed, and must not report a commit.
     async fn record_lost_gateway(&self, error: CallError) -> CallError {
         let (ShardTarget { upload, number, version, .. }, disk) = (self.target, &self.replica.disk);
-        if needs_refusals(version) && disk.get_cluster_version().is_some() {
-            mark_rare_branch!("a disk records that the gateway of a first attempt has vanished");
+        if needs_refusals(version) {
             // Without the refusal, status only reports the attempt as a possible loss.
             _ = disk.store_refusal(upload, describe_abandonment(number, version)).await;
         }

@@ -200,18 +200,24 @@ impl Authenticator {
         handshake.await.map_err(|_| HandshakeError::Timeout)?
     }
 
-    /// Returns whether the peer runs release 0.1.0, which only answers a hello of its own version.
-    pub(super) async fn has_unnegotiated_version(&self, endpoint: &Endpoint) -> bool {
-        let exchange_hellos = async {
-            let (mut socket, _) = self.open_socket(endpoint).await?;
-            // Such a hello lacks `newest_version`. The reply precedes the check of its other fields.
-            let fields = [0; Hello::SIZE - size_of::<u16>()];
-            let hello = [&MAGIC[..], &UNNEGOTIATED_VERSION.to_be_bytes(), &fields].concat();
-            write_message(&mut socket, &hello).await?;
-            Hello::read_from(&mut socket).await
-        };
-        let result = timeout(HANDSHAKE_TIMEOUT, exchange_hellos).await;
-        matches!(result, Ok(Err(HandshakeError::UnnegotiatedVersion)))
+    /// Returns the newest cluster version of the peer's program, or `None` if the peer sends no
+    /// hello. It authenticates neither side, so that neither adopts the version of the other.
+    pub(super) async fn probe_newest_version(&self, endpoint: &Endpoint) -> Option<u16> {
+        let hello = self.create_hello(ConnectionKind::Control).to_bytes();
+        // Release 0.1.0 answers only a hello of its own version, which lacks `newest_version`.
+        let fields = [0; Hello::SIZE - size_of::<u16>()];
+        let unnegotiated_hello =
+            [&MAGIC[..], &UNNEGOTIATED_VERSION.to_be_bytes(), &fields].concat();
+        for hello in [hello, unnegotiated_hello] {
+            let (mut socket, _) = self.open_socket(endpoint).await.ok()?;
+            write_message(&mut socket, &hello).await.ok()?;
+            match Hello::read_from(&mut socket).await {
+                Ok(reply) => return Some(reply.newest_version),
+                Err(HandshakeError::UnnegotiatedVersion) => return Some(UNNEGOTIATED_VERSION),
+                Err(_) => {}
+            }
+        }
+        None
     }
 
     /// Also returns the secrets that belong to the socket's TLS identity.

@@ -127,14 +127,16 @@ impl TcpTransport {
         }
     }
 
-    /// Returns the names of the peers that answer as release 0.1.0.
-    pub async fn list_first_release_peers(&self) -> Vec<String> {
+    /// Returns the names of the peers that answer within `probe_timeout` with a program that lacks
+    /// the cluster version which this node requires.
+    pub async fn list_incompatible_peers(&self, probe_timeout: Duration) -> Vec<String> {
+        let TcpOptions { local_node, versions, .. } = &self.authenticator.options;
         let mut peers = self.directory.list_peers();
-        peers.retain(|peer| peer.endpoint.node != self.authenticator.options.local_node);
+        peers.retain(|peer| peer.endpoint.node != *local_node);
         let probes = peers.iter().map(|peer| async {
-            let is_first_release =
-                self.authenticator.has_unnegotiated_version(&peer.endpoint).await;
-            is_first_release.then(|| peer.endpoint.name.clone())
+            let probe = self.authenticator.probe_newest_version(&peer.endpoint);
+            let newest_version = tokio::time::timeout(probe_timeout, probe).await.ok()??;
+            (!versions.accepts_peer(newest_version)).then(|| peer.endpoint.name.clone())
         });
         future::join_all(probes).await.into_iter().flatten().collect()
     }

@@ -198,6 +198,7 @@ mod tests {
             md5: [0; 16],
             checksum: None,
             modified: Timestamp(0),
+            optional: Default::default(),
         };
         let mut encoder = PartEncoder::new(PartIdentity::new(upload.id, 1, version));
         encoder.push_chunk(body.clone());

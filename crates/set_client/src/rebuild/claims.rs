@@ -129,8 +129,15 @@ mod tests {
             [(0, IoClass::Client, 256), (64 << 20, IoClass::Client, 8), (1, IoClass::Repair, 8)]
         {
             let (version, modified) = (PartVersion { counter: 1, attempt_id: 1 }, Timestamp(0));
-            let info =
-                PartInfo { number: 1, version, size, md5: [0; 16], checksum: None, modified };
+            let info = PartInfo {
+                number: 1,
+                version,
+                size,
+                md5: [0; 16],
+                checksum: None,
+                modified,
+                optional: Default::default(),
+            };
             let part = ResolvedPart::new(info, MemberSet::ALL, MemberSet::EMPTY);
             assert_eq!(Rebuild::compute_concurrency(&[part], class), expected);
         }

@@ -203,6 +203,17 @@ impl SetClient {
             Some(time) => time,
             None => fanout.run_alongside(self.read_clock()).await??,
         };
-        Ok((PartInfo { number, version, size, md5, checksum, modified }, segments))
+        Ok((
+            PartInfo {
+                number,
+                version,
+                size,
+                md5,
+                checksum,
+                modified,
+                optional: Default::default(),
+            },
+            segments,
+        ))
     }
 }

@@ -7,8 +7,7 @@ use std::time::Duration;
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Command, CommitReceipts, Progress, Record, ShardTarget};
-use barrow_protocol::versions::{describe_abandonment, needs_markers, needs_refusals};
-use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, WRITE_QUORUM, mark_rare_branch};
+use barrow_types::{MemberIndex, MemberSet, PartInfo, WRITE_QUORUM, mark_rare_branch};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -19,8 +18,6 @@ use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::SetClient;
 use crate::retry::Retry;
 
-/// How long a gateway tries to reach the disks with the refusal of a failed attempt.
-const ABANDONMENT_TIMEOUT: Duration = Duration::from_mins(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Commit {
@@ -39,8 +36,7 @@ pub(super) async fn finish_commit(mut fanout: Fanout) -> Result<Commit, StoreErr
 
 impl SetClient {
     /// Like [`finish_commit`], but also lets the first attempt `part` win, and continues under
-    /// `permit` if the caller is cancelled. Before cluster version 4 it wins by its commits, so one
-    /// that stopped halfway could win without being readable.
+    /// `permit` if the caller is cancelled.
     pub(super) async fn finish_first_commit(
         &self,
         fanout: Fanout,
@@ -52,16 +48,12 @@ impl SetClient {
         let (sender, receiver) = oneshot::channel();
         self.environment.spawn_task(async move {
             let mut result = finish_commit(fanout).await;
-            if needs_markers(part.version) && let Ok(commit) = &result {
+            if let Ok(commit) = &result {
                 result = set.store_marker(target, part, &commit.receipts).await.and(result);
             }
             drop((permit, drain_guard));
-            let is_abandoned = result.is_err() && needs_refusals(target.version);
             if sender.send(result).is_err() {
                 mark_rare_branch!("a part commits after its client has left");
-            }
-            if is_abandoned && let Err(error) = set.record_abandonment(target).await {
-                tracing::warn!(%error, part = target.number, "cannot record that a part has failed");
             }
         });
         receiver.await.unwrap_or(Err(StoreError::OutcomeUnknown))
@@ -103,16 +95,5 @@ impl SetClient {
             return None;
         };
         Some(CommitReceipts { members: MemberSet::from_iter([member]), starts })
-    }
-
-    async fn record_abandonment(&self, target: ShardTarget) -> Result<(), StoreError> {
-        let mut retry = Retry::new(&self.environment, "storing a refusal", ABANDONMENT_TIMEOUT);
-        loop {
-            let refusal = Record::Refusal(describe_abandonment(target.number, target.version));
-            match self.store_record(target.upload, refusal, READ_QUORUM, None).await {
-                Ok(()) => return Ok(()),
-                Err(cause) => retry.wait_for_next_attempt(cause).await?,
-            }
-        }
     }
 }

@@ -19,7 +19,6 @@ use barrow_disk::DiskError;
 use barrow_erasure::{ShardSegment, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CancelShard, Command, ShardTarget};
-use barrow_protocol::versions::needs_refusals;
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
 use metrics::counter;
 use tokio::sync::OwnedSemaphorePermit;
@@ -84,9 +83,7 @@ impl Fanout {
         if permit.is_retry() || working_count <= WRITE_QUORUM {
             let members = self.states.add_standby_streams();
             self.create_senders(members, Command::Open);
-            if !needs_refusals(self.states.target.version) {
-                self.history = self.reserve_history(permit.is_retry());
-            }
+            self.history = self.reserve_history(permit.is_retry());
         }
         Ok(())
     }

@@ -90,6 +90,7 @@ fn build_shard_read() -> ReadShard {
         md5: Default::default(),
         checksum: None,
         modified: Timestamp(0),
+        optional: Default::default(),
     };
     let upload =
         UploadRef::new(&ObjectKey::new("absent", "absent"), UploadId { number: 1, nonce: 1 });

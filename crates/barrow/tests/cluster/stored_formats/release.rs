@@ -5,19 +5,17 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use barrow_client::{Client, Method, PayloadMode, Request, Upload};
 use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use futures::future::try_join_all;
-use tokio::time::timeout;
 
 use super::state::{UploadState, VisibleState};
 use super::{
     ArchiveRecord, HISTORY_BUCKET, RECORD_FILE, TRIMMED_KEY, UNDERREPLICATED_KEY, count_files,
-    generate_body, get_archive_directory, run_tar,
+    create_archive, generate_body, get_archive_directory,
 };
 use crate::{BUCKET, create_test_bucket};
 
@@ -25,7 +23,7 @@ pub fn get_release_binary() -> Result<String> {
     env::var("BARROW_RELEASE_BINARY").context("BARROW_RELEASE_BINARY is not set")
 }
 
-fn configure_release() -> Result<ClusterBuilder> {
+pub fn configure_release() -> Result<ClusterBuilder> {
     Ok(ClusterBuilder::new(get_release_binary()?).with_setting("s3.min_part_size", "1KiB"))
 }
 
@@ -53,7 +51,9 @@ pub async fn start_release(disks_per_node: usize) -> Result<(Cluster, Client)> {
     Ok((cluster, client))
 }
 
-fn read_files<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+pub fn read_files<'a>(
+    disks: impl IntoIterator<Item = &'a Disk>,
+) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
     let files = disks.into_iter().flat_map(Disk::list_files);
     files.map(|(path, _)| Ok((path.clone(), fs::read(path)?))).collect()
 }
@@ -187,10 +187,7 @@ async fn write_archive() -> Result<()> {
 
     let record = serde_json::to_vec(&ArchiveRecord { state, completed })?;
     fs::write(cluster.config_path.with_file_name(RECORD_FILE), record)?;
-    let disks = (0..24).map(|index| format!("node{}/disk{}", index / 2, index % 2));
-    let members: Vec<_> = disks.chain(["cluster.toml", RECORD_FILE].map(String::from)).collect();
-    fs::create_dir_all(archive.with_file_name(""))?;
-    run_tar(&cluster, "-czf", &archive, &members)
+    create_archive(&cluster, &archive, &[RECORD_FILE])
 }
 
 pub async fn restart_with(cluster: &mut Cluster, index: usize, binary: &str) -> Result<()> {
@@ -202,48 +199,4 @@ pub async fn restart_with(cluster: &mut Cluster, index: usize, binary: &str) -> 
 pub async fn wait_for_log(cluster: &Cluster, index: usize, text: &str) -> Result<()> {
     let has_text = || async { Ok(cluster.nodes[index].read_log()?.contains(text)) };
     wait_until(&format!("node{index} logs {text:?}"), has_text).await
-}
-
-#[tokio::test]
-#[ignore = "needs the executable of release 0.1.0"]
-async fn first_release_refuses_newer_peers_and_migrated_disks() -> Result<()> {
-    let (mut cluster, client) = create_test_bucket(configure_release()?.start().await?).await?;
-    let (old_binary, new_binary) = (get_release_binary()?, env!("CARGO_BIN_EXE_barrow"));
-    write_objects(&client).await?;
-    let expected = VisibleState::read_from(&client).await?;
-
-    cluster.stop_node(0).await?;
-    let expected_files = read_files(&cluster.nodes[0].disks)?;
-    let mut server = tokio::process::Command::new(new_binary);
-    server.args(["server", "--node=node0", "--config"]).arg(&cluster.config_path);
-    let output = timeout(Duration::from_mins(1), server.kill_on_drop(true).output()).await??;
-    assert!(str::from_utf8(&output.stderr)?.contains("node1 still runs release 0.1.0"));
-    assert!(read_files(&cluster.nodes[0].disks)? == expected_files);
-
-    cluster.kill_nodes(1..12).await?;
-    restart_with(&mut cluster, 0, new_binary).await?;
-    let is_converted = || async { Ok(read_files(&cluster.nodes[0].disks)? != expected_files) };
-    wait_until("node0 has opened its disk", is_converted).await?;
-    cluster.start_nodes(1..12).await?;
-    wait_for_log(&cluster, 1, "the peer has protocol version 2").await?;
-    wait_for_log(&cluster, 0, "the peer has protocol version 1").await?;
-    let client = cluster.create_node_client(1);
-    let is_readable = || async {
-        assert_eq!(VisibleState::read_from(&client).await?, expected);
-        Ok(true)
-    };
-    wait_until("the other nodes have the same state", is_readable).await?;
-
-    cluster.stop_node(0).await?;
-    let expected_files = read_files(&cluster.nodes[0].disks)?;
-    restart_with(&mut cluster, 0, &old_binary).await?;
-    wait_for_log(&cluster, 0, "disk label has format version 2").await?;
-    assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
-    assert!(read_files(&cluster.nodes[0].disks)? == expected_files);
-
-    cluster.kill_nodes(0..12).await?;
-    for index in 0..12 {
-        restart_with(&mut cluster, index, new_binary).await?;
-    }
-    wait_until("the upgraded cluster has the same state", is_readable).await
 }

@@ -1,6 +1,6 @@
-//! The rolling upgrade from an earlier release, with both real programs and under load.
+//! The rolling upgrade from the previous release, with both real programs and under load.
 //!
-//! `scripts/test` builds each such release, and runs these tests with it in `BARROW_RELEASE_BINARY`.
+//! `scripts/test` builds that release, and runs these tests with it in `BARROW_RELEASE_BINARY`.
 
 use std::process::Output;
 use std::sync::Arc;

@@ -47,14 +47,6 @@ impl DiskIo {
     pub async fn inspect_volume(&self) -> DiskResult<VolumeContents> {
         self.run_job(IoClass::Metadata, inspect_volume).await
     }
-
-    /// Returns whether release 0.1.0 can still open the disk.
-    pub async fn has_version_1_label(&self) -> bool {
-        let read_label = |file_system: &dyn FileSystem| {
-            read_root_record::<crate::format::v1::Label>(file_system, LABEL_FILE)
-        };
-        matches!(self.run_job(IoClass::Metadata, read_label).await, Ok(Some(_)))
-    }
 }
 
 fn inspect_volume(file_system: &dyn FileSystem) -> DiskResult<VolumeContents> {

@@ -22,7 +22,8 @@ impl Versioned for Label {
 
 impl From<Label> for super::v2::Label {
     fn from(Label { disk, member, incarnation, cluster_map }: Label) -> Self {
-        Self { disk, member, incarnation, cluster_map, cluster_version: ClusterVersion::OLDEST }
+        let cluster_version = ClusterVersion { required: 1, write: 1 };
+        Self { disk, member, incarnation, cluster_map, cluster_version }
     }
 }
 
