@@ -266,7 +266,7 @@ impl AdminApi {
 
 fn convert_format_error(error: FormatError) -> S3Error {
     let code = match error {
-        FormatError::SetLost { .. } => ErrorCode::InvalidRequest,
+        FormatError::SetLost { .. } | FormatError::AlreadyFormatted => ErrorCode::InvalidRequest,
         _ => ErrorCode::ServiceUnavailable,
     };
     code.with_message(error.to_string())

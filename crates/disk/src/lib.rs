@@ -16,6 +16,7 @@ pub mod registers;
 mod report;
 mod retired;
 mod space;
+mod state_file;
 #[cfg(test)]
 mod tests;
 mod volume;
@@ -40,6 +41,7 @@ pub use report::{
 };
 pub use retired::parse_retired_directory;
 pub use space::ShardPurpose;
+pub use state_file::StateFile;
 pub use volume::{
     Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Volume,
 };

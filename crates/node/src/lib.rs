@@ -14,6 +14,7 @@ mod old_disks;
 mod retirement;
 mod router;
 mod routes;
+mod state_file;
 mod status;
 mod tasks;
 mod upgrade;

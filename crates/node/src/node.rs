@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::old_disks::OldDisks;
+use crate::state_file::RetirementsFile;
 
 pub struct Node {
     pub cluster: Arc<Cluster>,
@@ -24,7 +25,8 @@ pub struct Node {
     /// The sections that differed at the last reload, and that only a restart applies.
     pub pending_restart_sections: Mutex<Vec<String>>,
     pub old_disks: OldDisks,
-    /// Is set once the node has adopted the retirements in the labels of its disks.
+    pub(crate) retirements_file: Arc<RetirementsFile>,
+    /// Is set once the node has adopted the retirements in that file and in the labels of its disks.
     pub(crate) labels_loaded: OnceCell<()>,
     /// In the order of `DiskId::index`.
     pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
@@ -32,8 +34,8 @@ pub struct Node {
 
 impl Node {
     /// Creates a node whose disks are `volumes`, in the order of `DiskId::index`. It opens them in
-    /// [`Self::start_background_tasks`].
-    pub fn new(options: ClusterOptions, volumes: Vec<Volume>) -> Arc<Self> {
+    /// [`Self::start_background_tasks`]. `state_volume` is a directory on its system disk.
+    pub fn new(options: ClusterOptions, volumes: Vec<Volume>, state_volume: Volume) -> Arc<Self> {
         let cluster = Arc::new(Cluster::new(options));
         let gateway = Arc::new(Gateway::new(cluster.clone()));
         let administration = Administration { cluster: cluster.clone(), gateway: gateway.clone() };
@@ -41,6 +43,7 @@ impl Node {
         let slots = disks.map(|(id, volume)| Arc::new(DiskSlot::new(cluster.clone(), id, volume)));
         let slots = slots.collect();
         Arc::new(Self {
+            retirements_file: RetirementsFile::new(cluster.clone(), state_volume),
             cluster,
             gateway,
             administration: Arc::new(administration),

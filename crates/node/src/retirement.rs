@@ -11,7 +11,7 @@ use barrow_protocol::messages::{
 use barrow_replica::NodeHandler;
 use barrow_set_client::Cluster;
 use barrow_types::{NodeId, Retirements};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
@@ -29,7 +29,7 @@ const STARTUP_TIMEOUT_STEP_COUNT: u32 = 10;
 const STARTUP_PEER_COUNT: usize = 16;
 
 impl Node {
-    /// Learns the retirements in all labels of this node and of its peers. It precedes the opening of
+    /// Learns the retirements that this node and its peers have stored. It precedes the opening of
     /// the disks and every call to a disk, because the label of an old disk lacks its own retirement.
     pub(crate) async fn load_retirements(self: Arc<Self>) {
         self.load_labels().await;
@@ -52,7 +52,10 @@ impl Node {
         let load_all = || async {
             let mut maps = Vec::new();
             let loads = FuturesUnordered::from_iter(self.slots.iter().map(|it| it.load_label()));
-            run_with_startup_timeout(LABEL_TIMEOUT, loads.map(|it| maps.extend(it)).count()).await;
+            let load_labels = loads.map(|map| maps.extend(map)).count();
+            // The file's worker repeats a read that fails, and reports it.
+            let load_file = self.retirements_file.load_retirements();
+            run_with_startup_timeout(LABEL_TIMEOUT, join(load_labels, load_file)).await;
             self.cluster.check_stored_maps(&maps);
         };
         self.labels_loaded.get_or_init(load_all).await;
@@ -104,8 +107,9 @@ impl NodeHandler<ExchangeRetirements> for Node {
         let previous = self.cluster.get_retirements();
         self.cluster.adopt_retirements(&call.0);
         if self.cluster.get_retirements() != previous {
-            // Each disk's own worker repeats an update that fails, and reports it.
-            join_all(self.slots.iter().map(|slot| slot.update_label())).await;
+            // The workers of the disks and of the file repeat an update that fails, and report it.
+            let update_labels = join_all(self.slots.iter().map(|slot| slot.update_label()));
+            _ = join(update_labels, self.retirements_file.store_retirements()).await;
         }
         self.cluster.get_retirements()
     }
@@ -120,7 +124,9 @@ impl NodeHandler<LockDiskForReset> for Node {
 
 impl NodeHandler<RetireDisk> for Node {
     async fn handle_call(self: &Arc<Self>, call: RetireDisk) -> DiskResult<()> {
-        self.find_disk(call.disk)?.retire_disk(call).await
+        self.find_disk(call.disk)?.retire_disk(call).await?;
+        // The successor serves only once each of its nodes would refuse the old disks after a restart.
+        self.retirements_file.store_retirements().await
     }
 }
 

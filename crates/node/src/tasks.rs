@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use barrow_disk::Disk;
 use barrow_maintenance::{MaintainedReplica, export_gauges};
 use futures::FutureExt;
 
@@ -21,14 +22,19 @@ impl Node {
                 .spawn_task(store_cluster_version(self.cluster.clone(), slot.clone()));
             let (gateway, retirements_loaded) = (self.gateway.clone(), retirements_loaded.clone());
             self.cluster.environment.spawn_task(async move {
-                let create_opening =
-                    |disk, set| MaintainedReplica::new(set, slot.member, disk, gateway.clone());
+                let create_opening = |disk: Disk, set| {
+                    if !disk.is_blank() {
+                        gateway.cluster.record_formatted_disk();
+                    }
+                    MaintainedReplica::new(set, slot.member, disk, gateway.clone())
+                };
                 retirements_loaded.await;
                 slot.run_life_cycle(create_opening).await;
             });
         }
         let environment = &self.cluster.environment;
         environment.spawn_task(watch_map(self.clone()));
+        environment.spawn_task(self.retirements_file.clone().run_updates());
         environment.spawn_task(self.gateway.clone().run_record_replicator());
         environment.spawn_task(self.gateway.clone().run_key_returns());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));

@@ -52,6 +52,7 @@ struct Cluster {
     /// Hold the ports while their nodes are stopped.
     listeners: [std::net::TcpListener; NODE_COUNT],
     disks: [[TempDir; DISKS_PER_NODE]; NODE_COUNT],
+    state_directory: TempDir,
     runtime: Runtime,
 }
 
@@ -65,6 +66,7 @@ impl Cluster {
             map: Arc::new(map),
             listeners: runtime.block_on(async { std::array::from_fn(|_| bind()) }),
             disks: std::array::from_fn(|_| std::array::from_fn(|_| TempDir::new().unwrap())),
+            state_directory: TempDir::new().unwrap(),
             runtime,
         }
     }
@@ -97,7 +99,7 @@ impl Cluster {
             transport: transport.clone(),
         };
         let listener = self.listeners[index].try_clone().unwrap().try_into().unwrap();
-        let node = Node::new(options, volumes);
+        let node = Node::new(options, volumes, Volume::from_directory(self.state_directory.path()));
         let service = create_service(node.clone());
         transport.start_server(
             listener,

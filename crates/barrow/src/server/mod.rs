@@ -10,6 +10,7 @@ mod reload;
 mod scheduling;
 mod telemetry;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -53,6 +54,10 @@ pub struct ServerArguments {
     /// This node's name in the configuration file
     #[arg(long, value_name = "NAME")]
     node: String,
+    /// Where the node keeps a small file outside its data disks, with which it refuses the disks of a
+    /// set that was reset [default: the directory of the configuration file]
+    #[arg(long, value_name = "DIRECTORY", env = "BARROW_STATE_DIRECTORY")]
+    state_directory: Option<PathBuf>,
     /// Threads for networking, hashing and encoding [default: one per CPU]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub worker_threads: Option<u16>,
@@ -86,7 +91,8 @@ pub async fn run_server(
     )?);
     let metrics = telemetry::install_metrics_recorder()?;
     let transport = create_transport(&config, node_id, &credentials);
-    let node = start_node(&config, node_id, &transport, listeners.rpc);
+    let state_directory = arguments.state_directory.unwrap_or(config.path.with_file_name("."));
+    let node = start_node(&config, node_id, state_directory, &transport, listeners.rpc);
     telemetry::start_workers(&node.cluster.workers, log_guard, metrics.clone());
     let reloader = Reloader::new(config.clone(), credentials, node.clone(), transport);
     let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
@@ -153,6 +159,7 @@ fn create_transport(config: &Config, node: NodeId, credentials: &Credentials) ->
 fn start_node(
     config: &Config,
     node: NodeId,
+    state_directory: PathBuf,
     transport: &Arc<TcpTransport>,
     listener: TcpListener,
 ) -> Arc<Node> {
@@ -169,7 +176,7 @@ fn start_node(
         environment: Environment::from_system(),
         transport: transport.clone(),
     };
-    let node = Node::new(options, volumes);
+    let node = Node::new(options, volumes, Volume::from_directory(state_directory));
     transport.start_server(listener, create_service(node.clone()), &node.cluster.workers);
     node.start_background_tasks();
     if expansion_number > 0 {

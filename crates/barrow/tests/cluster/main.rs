@@ -42,6 +42,7 @@ mod second_format;
 mod secondary_pools;
 mod setup;
 mod slow_readers;
+mod state_file;
 mod status;
 mod stop_check;
 mod stored_formats;

@@ -284,7 +284,7 @@ async fn disks_of_a_forgotten_higher_generation_do_not_retire_the_set() -> Resul
     reset_set(cluster).await?;
     install_clock_files(cluster)?;
     (0..12).try_for_each(|index| set_clock_offset(cluster, index, "-10m"))?;
-    let old_disks = replace_disks(cluster, 0..12, "second").await?;
+    let old_disks = crate::state_file::replace_machines(cluster, 0..12, "second").await?;
     format_cluster(cluster).await?;
     cluster.wait_until_healthy().await?;
     check_salvage(cluster, &old_disks, "--yes", (2, "a higher generation than set 0")).await?;

@@ -1,5 +1,7 @@
 //! `barrow cluster format` while disks of an earlier format exist.
 
+use std::fs;
+
 use anyhow::Result;
 use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Cluster, wait_until};
@@ -8,6 +10,7 @@ use serde_json::Value;
 
 use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks};
+use crate::state_file::replace_machines;
 use crate::{BUCKET, KIB, start_cluster};
 
 pub async fn format_cluster(cluster: &Cluster) -> Result<()> {
@@ -15,6 +18,36 @@ pub async fn format_cluster(cluster: &Cluster) -> Result<()> {
         cluster.run_command(&["cluster", "format", "--timeout", "1s"]).await.map(|_| true)
     })
     .await
+}
+
+/// Replaces all disks, and checks that `cluster format` then names the remedy.
+pub async fn check_second_format_is_refused(cluster: &Cluster) -> Result<()> {
+    replace_disks(cluster, 0..12, "old").await?;
+    let error = cluster.run_command(&["cluster", "format"]).await.unwrap_err();
+    assert!(error.to_string().contains("by changing cluster.id"), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn empty_disks_are_formatted_only_under_a_new_cluster_id() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    check_second_format_is_refused(cluster).await?;
+
+    cluster.kill_nodes(0..12).await?;
+    let mut config: toml_edit::DocumentMut = fs::read_to_string(&cluster.config_path)?.parse()?;
+    config["cluster"]["id"] = toml_edit::value("0123456789abcdef".repeat(2));
+    fs::write(&cluster.config_path, config.to_string())?;
+    cluster.wipe_nodes(0..12).await?;
+    format_cluster(cluster).await?;
+    Ok(client.create_bucket(BUCKET).await?)
+}
+
+#[tokio::test]
+async fn one_node_that_remembers_the_format_prevents_another() -> Result<()> {
+    let (cluster, _) = &start_cluster().await?;
+    cluster.kill_nodes([11]).await?;
+    replace_machines(cluster, 0..11, "first").await?;
+    check_second_format_is_refused(cluster).await
 }
 
 fn is_retired(status: &Value, node: usize) -> bool {
@@ -28,7 +61,7 @@ async fn disks_that_were_offline_during_a_format_undo_no_later_write() -> Result
     client.put_object(BUCKET, "master", earlier).await?;
     cluster.wait_until_healthy().await?;
     cluster.kill_nodes(9..12).await?;
-    replace_disks(cluster, 0..9, "old").await?;
+    replace_machines(cluster, 0..9, "old").await?;
     format_cluster(cluster).await?;
     let client = cluster.create_node_client(0);
     wait_until("the bucket exists", || async { Ok(client.create_bucket(BUCKET).await.is_ok()) })
@@ -47,7 +80,7 @@ async fn salvage_restores_the_disks_from_before_concurrent_formats() -> Result<(
     let content = Content::new(1, 100 * KIB);
     client.put_object(BUCKET, "master", content).await?;
     client.put_object(BUCKET, "deleted", content).await?;
-    let old_disks = &replace_disks(cluster, 0..12, "old").await?;
+    let old_disks = &replace_machines(cluster, 0..12, "old").await?;
     try_join_all((0..4).map(|_| format_cluster(cluster))).await?;
     cluster.wait_until_healthy().await?;
     client.create_bucket(BUCKET).await?;

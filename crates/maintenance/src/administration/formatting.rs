@@ -1,8 +1,9 @@
 //! Formats the disks of a new cluster or an expansion, which lets a blank disk count as one that has
 //! lost nothing.
 //!
-//! Disks of an earlier format may be offline, so the sets first get a new generation. A repeated or
-//! concurrent format continues an unfinished one instead of retiring its disks.
+//! A cluster id is formatted only once, because the disks of the first format may merely be offline.
+//! The nodes' state files remember that format. In case all of those are lost too, the sets first get
+//! a new generation. A repeated or concurrent format continues an unfinished one.
 
 use std::time::Duration;
 
@@ -36,6 +37,11 @@ pub enum FormatError {
          formatted; restore its other disks, or reset the set if they are lost"
     )]
     SetLost { set: u32, formatted_count: usize },
+    #[error(
+        "this cluster.id has been formatted before, but no formatted disk is available; restore the \
+         disks or, if they are lost, start a new cluster by changing cluster.id on every node"
+    )]
+    AlreadyFormatted,
     #[error("formatting {disk} failed: {source}")]
     Disk { disk: String, source: CallError },
     #[error("all nodes of a new cluster must run the same release: {0}")]
@@ -93,6 +99,7 @@ impl Administration {
                     break (states, true);
                 }
                 Some(generation) => Ok(generation),
+                None if !known.is_empty() => Err(FormatError::AlreadyFormatted),
                 None => self.choose_format_generation(&states[0].0, &known).await,
             };
             open_counts = states.iter().map(|(_, state)| state.blank.len()).collect();

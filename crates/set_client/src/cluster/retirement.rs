@@ -52,6 +52,12 @@ impl Cluster {
         }
     }
 
+    /// Records that the cluster has been formatted. Formats before cluster version 4 have left no
+    /// entry in the retirements, and the entry of any later one outranks the one that this adds.
+    pub fn record_formatted_disk(&self) {
+        self.adopt_retirements(&Retirements::from_format(SetGeneration::FIRST, true));
+    }
+
     /// Releases the calls to disks, which wait until the starting node has adopted the retirements.
     pub fn mark_retirements_loaded(&self) {
         _ = self.resources.retirements_loaded.set(());

@@ -53,6 +53,8 @@ pub struct World {
     pub nodes: Vec<NodeId>,
     /// Indexed by set id. Includes the sets of an expansion that has not begun.
     pub sets: Vec<DriveSet>,
+    /// Indexed by node id. Each has the node's state file.
+    pub system_drives: Vec<Drive>,
     pub start: Instant,
     /// The nodes that start with the previous cluster version as their newest.
     pub old_programs: RefCell<BTreeSet<NodeId>>,
@@ -82,8 +84,9 @@ impl World {
         barrow_types::shrink_limits(parameters.limit_mask);
         tracing::debug!(?parameters, "the cluster starts");
         let (map, network) = (&parameters.map, Network::new(random.clone()));
+        let create_drive = || Drive::new(random.clone(), parameters.sync_time);
         let create_set = |id| {
-            let drives = std::array::from_fn(|_| Drive::new(random.clone(), parameters.sync_time));
+            let drives = std::array::from_fn(|_| create_drive());
             DriveSet::new(id, *map.get_members(id), drives, network.publications.clone())
         };
         let initial_nodes = map.get_initial_map().list_nodes();
@@ -91,6 +94,7 @@ impl World {
         let world = Self {
             nodes: map.list_nodes().collect(),
             sets: map.list_sets().map(create_set).collect(),
+            system_drives: map.list_nodes().map(|_| create_drive()).collect(),
             network,
             start: Instant::now(),
             old_programs: RefCell::new(old_programs.collect()),
@@ -226,7 +230,8 @@ impl World {
             environment: Environment::new(Arc::new(process.clone())),
             transport: self.network.create_transport(node, process.clone(), versions),
         };
-        let started = Node::new(options, volumes);
+        let state_volume = self.system_drives[node.0 as usize].mount_volume(process.clone());
+        let started = Node::new(options, volumes, state_volume);
         let endpoint = Endpoint {
             admission: Arc::new(CheckedAdmission::new(
                 self.parameters.admission_limits,
@@ -262,7 +267,7 @@ impl World {
     /// Kills the process of `node`, and drops all or some of its unsynced writes.
     pub fn cut_power(&self, node: NodeId) {
         self.kill_node(node);
-        for drive in self.list_drives(node) {
+        for drive in self.list_drives(node).chain([&self.system_drives[node.0 as usize]]) {
             drive.restore_snapshot(drive.take_snapshot(self.random.choose_item(&[0.0, 0.5])));
         }
     }

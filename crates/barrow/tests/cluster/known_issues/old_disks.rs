@@ -1,17 +1,14 @@
 //! Old disks that no running node can tell from current ones.
 
-use std::fs;
 use std::ops::Range;
 
 use anyhow::Result;
 use barrow_client::{Method, Request};
-use barrow_testkit::{Cluster, Disk, DiskSnapshot};
+use barrow_testkit::{Cluster, DiskSnapshot};
 use barrow_types::SetId;
 
-use crate::clocks::{install_clock_files, set_clock_offset};
 use crate::lost_objects::reset_set;
 use crate::lost_sets::{LOST_SET, Site};
-use crate::repair::wait_for_status;
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::{replace_disks, run_salvage};
 use crate::salvage_order::{reset_with_stopped_survivors, stop_survivors};
@@ -25,21 +22,6 @@ async fn snapshot_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<Vec<Di
     cluster.start_nodes(nodes).await?;
     cluster.wait_until_healthy().await?;
     snapshots
-}
-
-/// Stops all nodes, and starts `nodes` with their `old_disks`.
-async fn return_old_disks(
-    cluster: &Cluster,
-    old_disks: &[Disk],
-    nodes: Range<usize>,
-) -> Result<()> {
-    cluster.kill_nodes(0..12).await?;
-    for index in nodes.clone() {
-        let position = &cluster.list_disks()[index].path;
-        fs::remove_dir_all(position)?;
-        fs::rename(&old_disks[index].path, position)?;
-    }
-    cluster.start_nodes(nodes).await
 }
 
 /// Returns `false` if `send_request` gets `error_code`, and fails for any other final error.
@@ -57,44 +39,6 @@ async fn is_successful<T>(
 async fn read_existence(cluster: &Cluster, node: usize) -> Result<bool> {
     let client = cluster.create_node_client(node);
     is_successful(async || client.get_object(BUCKET, "master").await, "NoSuchKey").await
-}
-
-async fn read_deleted_key_from_retired_disks() -> Result<bool> {
-    let (cluster, client) = &start_cluster().await?;
-    client.put_object(BUCKET, "master", "content").await?;
-    cluster.wait_until_healthy().await?;
-    let old_disks = replace_disks(cluster, 0..9, "old").await?;
-    reset_set(cluster).await?;
-    client.delete_object(BUCKET, "master").await?;
-    return_old_disks(cluster, &old_disks, 0..9).await?;
-    read_existence(cluster, 0).await
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn retired_disks_serve_nothing_while_the_informed_nodes_are_down() {
-    assert!(!read_deleted_key_from_retired_disks().await.unwrap(), "known issue: the key exists");
-}
-
-/// Returns whether the returned disk of a forgotten generation is the one that counts as retired.
-async fn return_disk_of_forgotten_generation() -> Result<bool> {
-    let (cluster, _) = &mut start_cluster().await?;
-    install_clock_files(cluster)?;
-    (0..12).try_for_each(|index| set_clock_offset(cluster, index, "-10m"))?;
-    let old_disks = replace_disks(cluster, 0..12, "old").await?;
-    reset_set(cluster).await?;
-    return_old_disks(cluster, &old_disks, 0..1).await?;
-    cluster.start_nodes(1..12).await?;
-    let has_retired_disk = |it: &serde_json::Value| it.to_string().contains(r#""is_retired":true"#);
-    wait_for_status(cluster, "a disk is retired", has_retired_disk).await?;
-    Ok(cluster.get_status().await?["nodes"][0]["disks"][0]["is_retired"] == true)
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn later_reset_outranks_a_forgotten_generation_with_any_clock() {
-    let is_old_disk_retired = return_disk_of_forgotten_generation().await.unwrap();
-    assert!(is_old_disk_retired, "known issue: the current disks are retired");
 }
 
 async fn read_deletion_after_rollback() -> Result<bool> {

@@ -23,6 +23,13 @@ async fn replaced_disk_is_recognized_before_the_members_have_recorded_their_inca
     check_returning_disks(0).await
 }
 
+#[tokio::test]
+async fn cluster_of_the_first_release_is_not_formatted_again() -> Result<()> {
+    let archive = get_archive_directory().join("0.1.0.tar.gz");
+    let cluster = start_archived_cluster(configure_cluster(), &archive).await?;
+    crate::second_format::check_second_format_is_refused(&cluster).await
+}
+
 /// Returns a replaced disk and one that was only down, once `min_recorded_count` members have
 /// recorded their incarnations.
 async fn check_returning_disks(min_recorded_count: usize) -> Result<()> {
