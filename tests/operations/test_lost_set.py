@@ -57,6 +57,34 @@ def test_one_old_disk_restores_every_master():
         assert all(read_object(s3, "masters", name) == contents[name] for name in contents)
 
 
+def test_deleted_master_is_exported_and_copied_back_beside_a_later_write():
+    contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
+    with deploy_site(SETTINGS, disk_count=6) as site:
+        s3 = site.create_client()
+        s3.create_bucket(Bucket="plain")
+        for name, content in contents.items():
+            upload_master(s3, "plain", name, content)
+        site.wait_until_healthy()
+        host, number = replace_five_disks(site)
+        site.run_section("runbook.md#lost-set", {"17": "1"})
+        lost = json.loads(site.try_command("barrow admin at-risk --json || true")[1])["objects"]
+        deleted_key, replaced_key = (entry["key"] for entry in lost[:2])
+        s3.delete_object(Bucket="plain", Key=deleted_key)
+        contents[replaced_key] = b"later"
+        upload_master(s3, "plain", replaced_key, b"later")
+
+        site.run_commands(read_blocks("runbook.md#salvage-old-disks")[0], {"sdm": f"sdb{number}"}, host)
+        directory = site.get_machine(host).relative_to(site.workstation) / "mnt/old1"
+        export, listing, copy = read_blocks("runbook.md#export-old-versions")
+        site.run_commands(export, {"barrow": "echo y | barrow", "/mnt/old1": str(directory)})
+        rows = [line.split("\t") for line in site.run_commands(listing).splitlines()]
+        assert sorted(row[2] for row in rows) == [deleted_key, replaced_key]
+        for name, bucket, key, *_ in rows:
+            target = {"objects/UPLOAD_ID": name, "masters/film/master.mov": f"{bucket}/{key}"}
+            site.run_commands(copy, target)
+        assert all(read_object(s3, "plain", name) == contents[name] for name in contents)
+
+
 def test_survivors_are_copied_out_and_only_lost_masters_are_restored():
     patterns = [
         "master{}",

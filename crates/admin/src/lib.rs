@@ -200,7 +200,7 @@ impl AdminApi {
                 let call: RevokeKey = decode_call(body)?;
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
             }
-            _ => Box::pin(retirement::route_call(self, name, body, signer_id)).await,
+            _ => Box::pin(retirement::route_call(self, name, body)).await,
         }
     }
 

@@ -1,12 +1,13 @@
-//! The calls of `reset-set`, `salvage`, `confirm-records` and `erase-retired`.
+//! The calls of `reset-set`, `salvage` and `erase-retired`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_maintenance::{
     ResetReport, RetirementError, SalvageEntry, SalvagePage, SalvageSource, SalvageSources,
 };
 use barrow_s3::{ErrorCode, Response, Result, S3Error};
-use barrow_types::{ObjectKey, SetGeneration, SetId};
+use barrow_types::{ObjectKey, SetId};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::AdminCall;
@@ -17,9 +18,10 @@ const CALL_TIMEOUT: Duration = Duration::from_hours(12);
 
 #[derive(Serialize, Deserialize)]
 pub struct ResetSet {
-    /// Release 0.2.0 lacks this name, and so refuses the call instead of reviving the set.
-    #[serde(rename = "retired_set", alias = "set")]
-    pub set: SetId,
+    /// Release 0.4.0 lacks this name, and so refuses the call instead of trusting too few survivors.
+    pub sets: BTreeSet<SetId>,
+    /// The directories in which further old disks are mounted.
+    pub paths: Vec<String>,
 }
 
 impl AdminCall for ResetSet {
@@ -35,7 +37,7 @@ pub struct FindSalvageSources {
 }
 
 impl AdminCall for FindSalvageSources {
-    const NAME: &str = "salvage-sources";
+    const NAME: &str = "find-salvage-sources";
     const IS_REPEATABLE: bool = true;
     type Reply = SalvageSources;
 }
@@ -44,36 +46,26 @@ impl AdminCall for FindSalvageSources {
 pub struct ListSalvageEntries {
     pub source: SalvageSource,
     pub start: String,
+    pub exports: bool,
 }
 
 impl AdminCall for ListSalvageEntries {
-    const NAME: &str = "salvage-list";
+    const NAME: &str = "list-salvage-entries";
     const TIMEOUT: Duration = CALL_TIMEOUT;
     const IS_REPEATABLE: bool = true;
     type Reply = SalvagePage;
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct SalvageRecords {
-    pub source: SalvageSource,
-}
-
-impl AdminCall for SalvageRecords {
-    const NAME: &str = "salvage-records";
-    const TIMEOUT: Duration = CALL_TIMEOUT;
-    const IS_REPEATABLE: bool = true;
-    /// Why records may be missing.
-    type Reply = Option<String>;
-}
-
-#[derive(Serialize, Deserialize)]
 pub struct SalvageKey {
     pub source: SalvageSource,
     pub key: ObjectKey,
+    pub exports: bool,
 }
 
 impl AdminCall for SalvageKey {
-    const NAME: &str = "salvage-key";
+    // Release 0.4.0 would merge the old versions into the key, so it must not know this name.
+    const NAME: &str = "salvage-versions";
     const TIMEOUT: Duration = CALL_TIMEOUT;
     const IS_REPEATABLE: bool = true;
     type Reply = Vec<SalvageEntry>;
@@ -91,49 +83,40 @@ impl AdminCall for EraseRetired {
     type Reply = ();
 }
 
-/// Accepts the buckets and revocations as they are, which ends the suspension of access keys.
+/// Ends the suspension of access keys that a reset by release 0.4.0 has begun.
 #[derive(Serialize, Deserialize)]
-pub struct ConfirmRecords;
+pub struct EndSuspension;
 
-impl AdminCall for ConfirmRecords {
-    const NAME: &str = "confirm-records";
+impl AdminCall for EndSuspension {
+    const NAME: &str = "end-suspension";
     const IS_REPEATABLE: bool = true;
     type Reply = ();
 }
 
 /// Fails as unsupported unless `name` is a call of this module.
-pub(crate) async fn route_call(
-    api: &AdminApi,
-    name: &str,
-    body: &[u8],
-    signer_id: &str,
-) -> Result<Response> {
+pub(crate) async fn route_call(api: &AdminApi, name: &str, body: &[u8]) -> Result<Response> {
     let (administration, gateway) = (&api.node.administration, &api.node.gateway);
     match name {
         ResetSet::NAME => {
-            let ResetSet { set } = decode_call(body)?;
-            encode_result::<ResetSet>(administration.reset_set(set, signer_id).await)
+            let ResetSet { sets, paths } = decode_call(body)?;
+            encode_result::<ResetSet>(administration.reset_sets(&sets, &paths).await)
         }
-        ConfirmRecords::NAME => {
-            encode_reply::<ConfirmRecords>(gateway.close_record_gaps(SetGeneration::FIRST).await?)
-        }
+        EndSuspension::NAME => encode_reply::<EndSuspension>(gateway.end_suspension().await?),
         FindSalvageSources::NAME => {
             let FindSalvageSources { paths } = decode_call(body)?;
             encode_result::<FindSalvageSources>(administration.find_salvage_sources(&paths).await)
         }
         ListSalvageEntries::NAME => {
-            let ListSalvageEntries { source, start } = decode_call(body)?;
+            let ListSalvageEntries { source, start, exports } = decode_call(body)?;
             encode_result::<ListSalvageEntries>(
-                administration.list_salvage_entries(&source, &start).await,
+                administration.list_salvage_entries(&source, &start, exports).await,
             )
         }
-        SalvageRecords::NAME => {
-            let SalvageRecords { source } = decode_call(body)?;
-            encode_result::<SalvageRecords>(administration.salvage_records(&source).await)
-        }
         SalvageKey::NAME => {
-            let SalvageKey { source, key } = decode_call(body)?;
-            encode_result::<SalvageKey>(administration.salvage_key(&source, &key).await)
+            let SalvageKey { source, key, exports } = decode_call(body)?;
+            encode_result::<SalvageKey>(
+                administration.salvage_key(&source, &key, exports, &api.admission).await,
+            )
         }
         EraseRetired::NAME => {
             let EraseRetired { set } = decode_call(body)?;
@@ -151,7 +134,9 @@ pub(crate) fn convert_error(error: RetirementError) -> S3Error {
     let code = match error {
         RetirementError::UnknownSet { .. }
         | RetirementError::SetNotLost { .. }
-        | RetirementError::HigherGeneration { .. }
+        | RetirementError::ClusterRecordsUnknown
+        | RetirementError::TooFewDatabases { .. }
+        | RetirementError::OtherSetLost { .. }
         | RetirementError::NoOldDisk { .. }
         | RetirementError::InvalidOldDisk(_) => ErrorCode::InvalidRequest,
         _ => ErrorCode::ServiceUnavailable,

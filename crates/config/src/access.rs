@@ -34,6 +34,10 @@ pub enum Right {
     Configure,
 }
 
+/// The bucket to which a salvage exports the versions of all other buckets. Only admin keys have
+/// rights in it.
+pub const EXPORT_BUCKET: &str = "barrow-salvage";
+
 /// Rights by `BUCKET` or `BUCKET/KEY_PREFIX*`. A bucket name that ends in `*` is a prefix too.
 pub type BucketRights = BTreeMap<String, BTreeSet<Right>>;
 
@@ -107,7 +111,8 @@ impl AccessKey {
                 Some(prefix) => bucket.starts_with(prefix),
                 None => bucket == bucket_pattern,
             };
-            let key_prefix = key_pattern.strip_suffix('*').filter(|_| is_match);
+            let key_prefix =
+                key_pattern.strip_suffix('*').filter(|_| is_match && bucket != EXPORT_BUCKET);
             rights.iter().filter_map(move |&right| Some((key_prefix?, right)))
         })
     }

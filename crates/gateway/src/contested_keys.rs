@@ -1,85 +1,69 @@
-//! Keys with two owners: a set that a reset has overlooked, and one on which clients have used them since.
-
-use std::cmp::Reverse;
+//! The [contested](KeyRecord::is_contested) records that release 0.4.0 may have left on a set that
+//! one of its resets had overlooked. Requests ignore them, but listings show them until they are erased.
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{KeyRecord, Ownership, RetiredVersion};
 use barrow_set_client::SetClient;
-use barrow_types::{ObjectKey, SetId};
+use barrow_types::ObjectKey;
 
-use crate::located_key::LocatedKey;
 use crate::state::Gateway;
 
-/// A key as the overlooked set has it.
-pub struct ContestedKey {
-    pub claim: LocatedKey,
-    /// The newest first.
-    pub versions: Vec<RetiredVersion>,
-    record: KeyRecord,
-}
-
 impl Gateway {
-    /// Returns `None` unless `set` owns `key`, a request has changed it on its new home, and its
-    /// bucket exists.
-    pub async fn read_contested_key(
+    /// Returns the versions that only a contested record of `key` on `set` makes available.
+    pub async fn list_contested_versions(
         &self,
         key: &ObjectKey,
         set: &SetClient,
-    ) -> Result<Option<ContestedKey>, StoreError> {
-        let home = self.locate_home(key);
-        let claim = home.with_set(set.clone());
-        let ownership = claim.read_durable_record().await?.get_ownership();
-        let home_record = home.read_durable_record().await?;
-        let is_unused = home_record.get_ownership() == Ownership::Initial
-            && home_record.is_empty()
-            && !home_record.has_logged_deletion();
-        if is_unused || is_forwarded_to(&home_record, set.id) {
-            return Ok(None);
-        }
-        // An ordinary change of owner may have happened between the reads.
-        let record = claim.read_durable_record().await?;
-        if !claim.is_owner(&record)
-            || record.get_ownership() != ownership
-            || self.read_key_bucket(&home).await?.get_bucket().is_none()
-        {
-            return Ok(None);
-        }
-        let mut versions = self.list_owner_versions(&claim, &record, &[].into()).await?;
-        // No client could see these versions, so a write or plain DELETE supersedes none.
-        versions.iter_mut().for_each(|it| it.is_versioning_enabled = true);
-        versions.sort_by_key(|it| Reverse(it.version.label.sequence));
-        Ok(Some(ContestedKey { claim, versions, record }))
+    ) -> Result<Vec<RetiredVersion>, StoreError> {
+        let Some(record) = self.read_unused_record(key, set).await? else { return Ok(Vec::new()) };
+        let claim = self.locate_home(key).with_set(set.clone());
+        let versions = self.list_key_versions(&claim, &record).await?.into_iter();
+        Ok(versions.map(|version| RetiredVersion::new(version, &record)).collect())
     }
 
-    /// Leaves the versions of `key` on the overlooked set, but makes every request ask the home.
-    pub async fn mark_key_contested(&self, key: &ContestedKey) -> Result<(), StoreError> {
-        key.claim.change_record_idempotently(|record| record.mark_contested(&key.record)).await
+    /// Deletes the contested records of `set`, with their versions and files.
+    pub async fn erase_contested_keys(&self, set: &SetClient) -> Result<(), StoreError> {
+        for home in self.cluster.list_sets() {
+            for key in self.list_claims(set, home.id).await? {
+                self.erase_contested_key(&key, set).await?;
+            }
+        }
+        Ok(())
     }
 
-    /// Removes `key` from the overlooked set. The other owner must have its versions.
-    pub async fn abandon_key(&self, key: &ContestedKey) -> Result<(), StoreError> {
-        let ContestedKey { claim, versions, record: expected } = key;
-        // If a concurrent reset has restored the forward, `claim` has the only copy.
-        let exclude_forward = |record: &mut KeyRecord| {
-            record.exclude_forward(expected);
-            !is_forwarded_to(record, claim.set.id)
-        };
-        if !self.locate_home(&claim.name).change_record_idempotently(exclude_forward).await? {
-            return Ok(());
-        }
-        for retired in versions {
-            claim.set.delete_orphaned_version(&claim.name, retired.version.label).await?;
+    async fn erase_contested_key(
+        &self,
+        key: &ObjectKey,
+        set: &SetClient,
+    ) -> Result<(), StoreError> {
+        let Some(record) = self.read_unused_record(key, set).await? else { return Ok(()) };
+        let claim = self.locate_home(key).with_set(set.clone());
+        for version in self.list_key_versions(&claim, &record).await? {
+            set.delete_orphaned_version(key, version.label).await?;
         }
         let abandon = |record: &mut KeyRecord| {
-            if record == expected {
+            if record.is_contested() {
                 record.abandon_key();
             }
-            if claim.is_owner(record) { Err(StoreError::Contended) } else { Ok(()) }
+            Ok(())
         };
-        claim.set.change_register(claim.register, abandon).await
+        set.change_register(claim.register, abandon).await
     }
-}
 
-fn is_forwarded_to(record: &KeyRecord, set: SetId) -> bool {
-    matches!(record.get_ownership(), Ownership::Forwarded(forward) if forward.set == set)
+    /// Returns the record of `key` on `set`, if that is contested and the home does not forward to it.
+    async fn read_unused_record(
+        &self,
+        key: &ObjectKey,
+        set: &SetClient,
+    ) -> Result<Option<KeyRecord>, StoreError> {
+        let home = self.locate_home(key);
+        let record = home.with_set(set.clone()).read_durable_record().await?;
+        if !record.is_contested() {
+            return Ok(None);
+        }
+        Ok(match home.read_durable_record().await?.get_ownership() {
+            Ownership::Forwarded(forward) if forward.set == set.id => None,
+            _ => Some(record),
+        })
+    }
 }

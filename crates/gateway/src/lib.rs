@@ -10,12 +10,12 @@
 
 mod audit;
 mod buckets;
-mod change_pages;
 mod cluster_records;
 mod completion;
 mod contested_keys;
 mod deletion;
 mod home;
+mod import;
 mod listing;
 mod locate;
 mod located_key;
@@ -29,7 +29,6 @@ mod put;
 mod put_rules;
 mod put_view;
 mod requests;
-mod restoration;
 mod revocations;
 mod signer;
 mod state;
@@ -38,8 +37,7 @@ mod versions;
 
 pub use audit::AuditedDeletion;
 pub use buckets::signing_order::{BucketCall, BucketSignature};
-pub use cluster_records::{ClusterRecord, OldRecords, RecordDisk};
-pub use contested_keys::ContestedKey;
+pub use cluster_records::{ClusterRecord, RecordDisk};
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
 pub use located_key::LocatedKey;

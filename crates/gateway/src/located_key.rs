@@ -79,7 +79,6 @@ impl LocatedKey {
             check_signer()?;
             let previous = (!self.is_owner(record)).then(|| record.clone());
             let result = change(record, starts);
-            record.name_logged_key(&self.name);
             match previous {
                 Some(previous) if !self.is_owner(record) && !record.is_empty() => {
                     *record = previous;

@@ -78,6 +78,14 @@ impl Gateway {
         Ok(())
     }
 
+    /// Ends the suspension of access keys that a reset by release 0.4.0 has begun.
+    pub async fn end_suspension(&self) -> Result<(), StoreError> {
+        let mut revocations = self.get_known_revocations();
+        revocations.gaps.values_mut().for_each(|gap| gap.is_closed = true);
+        self.commit_record(&(), &revocations).await?;
+        self.refresh_revocations(None).await
+    }
+
     pub fn get_known_revocations(&self) -> RevocationRecord {
         self.revocations.list.lock().0.clone()
     }

@@ -1,5 +1,6 @@
 //! Changes of one version of a key, which may have to read the registers of noncurrent versions.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
@@ -15,6 +16,8 @@ use crate::state::Gateway;
 
 /// On a contended key, one attempt can wait many seconds for the register, which outdates its view.
 const VIEW_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Versions per scan.
+const PAGE_LENGTH: usize = 1000;
 
 /// What a change of one version does besides its swap.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +68,6 @@ impl Gateway {
         let mut retry = Retry::new(&self.environment, "changing the version", VIEW_RETRY_TIMEOUT);
         loop {
             let (key, mut record) = self.locate_key(name).await?;
-            self.archive_changes(&key, &record).await;
             let read_view = async {
                 let mut view = key.set.read_archive(key.register, &mut record, id).await?;
                 if kind != ChangeKind::Attributes
@@ -77,14 +79,7 @@ impl Gateway {
             };
             let (policy, view) = futures::join!(self.read_unconfirmed_policy(&key), read_view);
             let (policy, view) = (&policy?, &view?);
-            let deleted_id = id.filter(|&id| kind == ChangeKind::Deletion && id != VersionId::Null);
-            let swap = |record: &mut KeyRecord| {
-                let absent_id =
-                    deleted_id.filter(|_| matches!(record.find_version(id, view), Ok(None)));
-                let result = change(record, &policy.get_policy(), view)?;
-                absent_id.into_iter().for_each(|id| record.log_absent_deletion(id));
-                Ok(result)
-            };
+            let swap = |record: &mut KeyRecord| change(record, &policy.get_policy(), view);
             let result = match swap(&mut record) {
                 Err(error) if kind == ChangeKind::Expiry => Err(error),
                 _ if view.target.is_none() && view.newest.is_none() => {
@@ -107,6 +102,31 @@ impl Gateway {
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;
         }
+    }
+
+    /// Returns all versions of a key, whose `owner` has `record`.
+    pub async fn list_key_versions(
+        &self,
+        owner: &LocatedKey,
+        record: &KeyRecord,
+    ) -> Result<Vec<Version>, StoreError> {
+        let held = record.get_updates().iter().map(|update| update.label);
+        let mut labels = Vec::from_iter(held.chain(record.get_current_label().copied()));
+        let held_sequences = Vec::from_iter(labels.iter().map(|label| label.sequence));
+        let mut end = (record.get_eviction_count() > 0).then_some(u64::MAX);
+        while let Some(sequence) = end {
+            let held = held_sequences.clone();
+            let page =
+                self.scan_versions(&owner.set, &owner.name, sequence, held, PAGE_LENGTH).await?;
+            end = page.get(PAGE_LENGTH - 1).map(|version| version.label.sequence);
+            labels.extend(page.iter().map(|version| version.label));
+        }
+        let mut versions = Vec::new();
+        for id in BTreeSet::from_iter(labels.iter().map(|label| label.upload)) {
+            let upload = owner.get_upload_ref(id);
+            versions.extend(owner.set.read_upload_version(record, upload).await?);
+        }
+        Ok(versions)
     }
 
     /// Returns the value of [`ArchiveView::newest`], or `None` if that version has just been deleted.

@@ -32,6 +32,7 @@ pub use gauges::export_gauges;
 pub use maintained::MaintainedReplica;
 pub use opening::get_disk_status;
 pub use retirement::RetirementError;
+pub use retirement::export::ExportIndexEntry;
 pub use retirement::reset::ResetReport;
 pub use retirement::salvage::{
     SalvageEntry, SalvagePage, SalvageSource, SalvageSources, SalvageState,

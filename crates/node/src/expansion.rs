@@ -93,7 +93,6 @@ impl Node {
         let listed = self.decide_expansion(number, expansion).await?;
         cluster.adopt_expansion(number, &listed)?;
 
-        // The adoption retires the clients of the older sets if their reset has overlooked the added ones.
         let sets = list_sets();
         let added_sets = &sets[first_index..];
         self.gateway.store_expansions(&sets).await?;

@@ -11,13 +11,14 @@ use barrow_disk::{
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
-    CheckOldDatabase, DiskScan, FindOldDisks, ListOldFiles, OldDisk, OldVolume, ReadOldManifest,
-    ReadOldRegisters, ReadOldShard, ScanOldIndex,
+    CheckOldDatabase, DiskScan, FindDisksOfAnyCluster, FindOldDisks, ListOldFiles, OldDisk,
+    OldVolume, ReadOldManifest, ReadOldRegisters, ReadOldShard, ScanOldIndex,
 };
+use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::{NodeHandler, create_name_visitor};
 use barrow_types::encoding::Versioned;
-use barrow_types::{DiskId, Incarnation, SetGeneration};
+use barrow_types::{DiskId, Incarnation, Retirements, SetGeneration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -30,6 +31,13 @@ use crate::node::Node;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A label that fails this many reads lies on a bad sector.
 const LABEL_ATTEMPT_COUNT: usize = 3;
+
+/// Whose disks a search accepts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    ThisCluster,
+    AnyCluster,
+}
 
 type Opening = Arc<OnceCell<ReadOnlyDisk>>;
 
@@ -68,15 +76,18 @@ impl Node {
         })
     }
 
-    /// Fails unless `label` is of this cluster.
+    /// Fails unless `label` is from `origin`.
     fn describe_old_disk(
         &self,
         label: &Label,
         volume: &OldVolume,
         directory: &str,
+        origin: Origin,
     ) -> DiskResult<OldDisk> {
         let map = ClusterMap::from_bytes(&label.cluster_map)?;
-        if let Some(conflict) = self.cluster.map.find_extension_conflict(&map) {
+        if origin == Origin::ThisCluster
+            && let Some(conflict) = self.cluster.map.find_extension_conflict(&map)
+        {
             return Err(DiskError::InvalidArgument(conflict));
         }
         let Label { generation, member, incarnation, .. } = *label;
@@ -94,12 +105,45 @@ impl Node {
         Some(OldDisk { set, generation, member, incarnation, volume, directory, node })
     }
 
+    /// Describes the configured disk `index` by its registers, if it has lost its label but kept
+    /// those. Returns `None` for a blank disk.
+    async fn describe_unlabelled_member(&self, io: &DiskIo, index: u16) -> Option<OldDisk> {
+        let (disk, node) = (ReadOnlyDisk::new(io.clone(), ""), self.cluster.node);
+        disk.read_starts().await.ok()??;
+        let state = disk.read_register(RETIREMENTS_REGISTER).await.ok()?;
+        let retirements: Retirements = decode_record(&state.accepted.value.payload).ok()?;
+        let (set, member) = self.cluster.map.locate_disk(DiskId { node, index });
+        Some(OldDisk {
+            set,
+            generation: retirements.get_generation(set),
+            member,
+            incarnation: Incarnation(0),
+            volume: OldVolume::Position(index),
+            directory: String::new(),
+            node,
+        })
+    }
+
+    async fn find_old_disks(&self, volume: &OldVolume, origin: Origin) -> DiskResult<Vec<OldDisk>> {
+        let (io, mut disks) = (self.access_volume(volume)?, Vec::new());
+        // Every command begins with this call, and must not get the cached errors of an earlier one.
+        let openings = self.old_disks.list_open_disks(volume);
+        openings.iter().for_each(ReadOnlyDisk::reset_failure_count);
+        // The root comes first, because a reset moves its label to a subdirectory.
+        disks.extend(self.identify_old_disk(&io, volume, "", origin).await?);
+        for directory in io.list_retired_directories().await? {
+            disks.extend(self.identify_old_disk(&io, volume, &directory, origin).await?);
+        }
+        Ok(disks)
+    }
+
     /// Without a readable label, the shards tell the disk's set and member.
     async fn identify_old_disk(
         &self,
         io: &DiskIo,
         volume: &OldVolume,
         directory: &str,
+        origin: Origin,
     ) -> DiskResult<BTreeSet<OldDisk>> {
         let mut label = io.read_label(directory).await;
         for _ in 1..LABEL_ATTEMPT_COUNT {
@@ -107,13 +151,12 @@ impl Node {
                 label = io.read_label(directory).await;
             }
         }
-        // That is a member of its set, and not an old disk.
-        if matches!(volume, OldVolume::Position(_)) && directory.is_empty() && label == Ok(None) {
-            return Ok(BTreeSet::new());
+        if let (&OldVolume::Position(index), "", Ok(None)) = (volume, directory, &label) {
+            return Ok(BTreeSet::from_iter(self.describe_unlabelled_member(io, index).await));
         }
         let label_error = match label {
             Ok(Some(label)) => {
-                return Ok([self.describe_old_disk(&label, volume, directory)?].into());
+                return Ok([self.describe_old_disk(&label, volume, directory, origin)?].into());
             }
             Ok(None) => None,
             Err(error @ DiskError::Io(_)) => match self.describe_survivor(volume, directory) {
@@ -153,7 +196,9 @@ impl Node {
             // The errors of a call describe the disk's files, so these must differ from them.
             let unmounted = DiskError::NotServing(DiskState::Unmounted);
             let io = self.access_volume(&disk.volume).map_err(|_| unmounted.clone())?;
-            if !self.identify_old_disk(&io, &disk.volume, &disk.directory).await?.contains(disk) {
+            let found =
+                self.identify_old_disk(&io, &disk.volume, &disk.directory, Origin::AnyCluster);
+            if !found.await?.contains(disk) {
                 return Err(unmounted);
             }
             Ok(ReadOnlyDisk::new(io, &disk.directory))
@@ -176,20 +221,17 @@ async fn close_when_idle(node: Weak<Node>, disk: OldDisk) {
 }
 
 impl NodeHandler<FindOldDisks> for Node {
+    async fn handle_call(self: &Arc<Self>, call: FindOldDisks) -> DiskResult<Vec<OldDisk>> {
+        self.find_old_disks(&call.0, Origin::ThisCluster).await
+    }
+}
+
+impl NodeHandler<FindDisksOfAnyCluster> for Node {
     async fn handle_call(
         self: &Arc<Self>,
-        FindOldDisks(volume): FindOldDisks,
+        call: FindDisksOfAnyCluster,
     ) -> DiskResult<Vec<OldDisk>> {
-        let (io, mut disks) = (self.access_volume(&volume)?, Vec::new());
-        // Every command begins with this call, and must not get the cached errors of an earlier one.
-        let openings = self.old_disks.list_open_disks(&volume);
-        openings.iter().for_each(ReadOnlyDisk::reset_failure_count);
-        // The root comes first, because a reset moves its label to a subdirectory.
-        disks.extend(self.identify_old_disk(&io, &volume, "").await?);
-        for directory in io.list_retired_directories().await? {
-            disks.extend(self.identify_old_disk(&io, &volume, &directory).await?);
-        }
-        Ok(disks)
+        self.find_old_disks(&call.0, Origin::AnyCluster).await
     }
 }
 

@@ -84,22 +84,6 @@ pub(crate) async fn gossip_retirements(cluster: Arc<Cluster>) {
     }
 }
 
-/// About one node of the cluster tries in each interval.
-pub(crate) async fn include_overlooked_sets(node: Arc<Node>) {
-    let cluster = &node.cluster;
-    loop {
-        while cluster.get_local_retirements().count_required_sets() == 0 {
-            sleep(EXCHANGE_INTERVAL).await;
-        }
-        let node_count = cluster.get_map().list_nodes().len() as u32;
-        sleep(cluster.environment.generate_jitter(EXCHANGE_INTERVAL * node_count)).await;
-        // Status reports the unfinished reset.
-        if let Err(error) = node.administration.include_overlooked_sets().await {
-            tracing::warn!(%error, "restoring the forwards to added sets failed");
-        }
-    }
-}
-
 impl NodeHandler<ExchangeRetirements> for Node {
     async fn handle_call(self: &Arc<Self>, call: ExchangeRetirements) -> Retirements {
         // Nodes that start together would otherwise tell each other that no set is retired.

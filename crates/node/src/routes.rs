@@ -71,6 +71,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<RetireDisk>();
     router.add_node_call::<EraseRetiredData>();
 
+    router.add_node_call::<FindDisksOfAnyCluster>();
     router.add_node_call::<FindOldDisks>();
     router.add_node_call::<ScanOldIndex>();
     router.add_node_call::<CheckOldDatabase>();

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use crate::clocks::{store_counted_times, survey_peer_clocks};
 use crate::expansion::watch_map;
 use crate::node::Node;
-use crate::retirement::{gossip_retirements, include_overlooked_sets};
+use crate::retirement::gossip_retirements;
 use crate::upgrade::{export_write_version, raise_cluster_version, store_cluster_version};
 
 impl Node {
@@ -38,7 +38,6 @@ impl Node {
         environment.spawn_task(self.gateway.clone().run_record_replicator());
         environment.spawn_task(self.gateway.clone().run_key_returns());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
-        environment.spawn_task(include_overlooked_sets(self.clone()));
         environment.spawn_task(survey_peer_clocks(self.clone()));
         environment.spawn_task(store_counted_times(self.clone()));
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));

@@ -101,7 +101,7 @@ pub enum StoreError {
     /// Only the gateway of a client's request creates it.
     #[error(
         "the access key {key_id} is suspended, because a reset may have lost its revocation; the \
-         key of that reset must first run `barrow admin salvage` or `barrow admin confirm-records`"
+         key of that reset must first run `barrow admin salvage --end-suspension`"
     )]
     SuspendedKey { key_id: String },
     /// Only the gateway of a request creates it.

@@ -45,6 +45,7 @@ pub use health::{SetHealth, compute_median};
 pub use peer_clocks::PeerClocks;
 pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
+pub use rebuild::decoded_body::DecodedBody;
 pub use rebuild::salvage::{PartSalvage, RangeReader, ShardSource};
 pub use register::space::{WriteKind, run_as_expiry};
 pub use resources::proposer_locks::run_as_deferrable;

@@ -38,12 +38,6 @@ impl SetGeneration {
         let random = random >> (u64::BITS - Self::RANDOM_BITS);
         Self(counter << Self::FRACTION_BITS | milliseconds | random)
     }
-
-    /// Returns what this generation adds to the time in the sequences of new versions. That exceeds
-    /// any time of [`Self::FIRST`], and grows by 24 days for each second between two resets.
-    pub fn get_sequence_offset(self) -> u64 {
-        self.0 >> Self::FRACTION_BITS << 31
-    }
 }
 
 impl fmt::Display for SetGeneration {
@@ -62,12 +56,18 @@ pub struct Successor {
 
 /// The entry of [`Retirements`] for the latest format. It is pending while that has not finished.
 const FORMAT_ENTRY: SetId = SetId(u32::MAX);
-/// The lowest generation from the last reset of all known sets. That has overlooked any set with a
-/// lower one, and so has not restored the forwards to its keys.
+/// Release 0.4.0 could reset all sets that it knew while it overlooked added ones. This entry has the
+/// lowest generation from such a reset, so any set with a lower one was overlooked.
 const TOTAL_RESET_ENTRY: SetId = SetId(u32::MAX - 1);
-/// That generation plus the number of sets up to the last overlooked one. While this entry is pending,
-/// so are the successors.
+/// That generation plus the number of sets up to the last overlooked one. It is active if release
+/// 0.4.0 has merged the keys of those sets.
 const OVERLOOKED_SETS_ENTRY: SetId = SetId(u32::MAX - 2);
+/// This plus a set's number is the entry for [`Retirements::find_complete_generation`].
+const FIRST_COMPLETION_ENTRY: SetId = SetId(1 << 31);
+
+fn get_completion_entry(set: SetId) -> SetId {
+    SetId(FIRST_COMPLETION_ENTRY.0 | set.0)
+}
 
 /// The latest generations of all sets that have left [`SetGeneration::FIRST`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,9 +88,7 @@ impl Retirements {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SetId, Successor)> {
-        self.0.range(..OVERLOOKED_SETS_ENTRY).map(|(&set, &successor)| {
-            (set, Successor { is_active: !self.is_pending(set), ..successor })
-        })
+        self.0.range(..FIRST_COMPLETION_ENTRY).map(|(&set, &successor)| (set, successor))
     }
 
     pub fn from_format(generation: SetGeneration, is_finished: bool) -> Self {
@@ -99,7 +97,7 @@ impl Retirements {
 
     /// Returns the generation of a format that another may continue, because it has no data yet.
     pub fn find_unfinished_format(&self) -> Option<SetGeneration> {
-        self.is_entry_pending(FORMAT_ENTRY).then(|| self.get_format_generation())
+        self.is_pending(FORMAT_ENTRY).then(|| self.get_format_generation())
     }
 
     /// Returns the generation of the initial sets that have not been reset.
@@ -122,50 +120,72 @@ impl Retirements {
     }
 
     pub fn is_pending(&self, set: SetId) -> bool {
-        self.is_entry_pending(set) || (self.count_required_sets() > 0 && !self.is_overlooked(set))
+        self.0.get(&set).is_some_and(|successor| !successor.is_active)
     }
 
-    /// Returns how many sets a reset must know to finish, or 0 if no overlooked set awaits its forwards.
-    pub fn count_required_sets(&self) -> usize {
-        let [entry, base] =
-            [OVERLOOKED_SETS_ENTRY, TOTAL_RESET_ENTRY].map(|it| self.get_generation(it).0);
-        if self.is_entry_pending(OVERLOOKED_SETS_ENTRY) {
-            entry.saturating_sub(base) as usize
-        } else {
-            0
-        }
+    /// Returns the latest generation of `set` that has got all its records. Clients may have changed
+    /// that one, so it is the only one from which a reset may import. `None` means that it is unknown.
+    pub fn find_complete_generation(&self, set: SetId) -> Option<SetGeneration> {
+        let active = self.find_successor(set).filter(|successor| successor.is_active);
+        let complete = active.or_else(|| self.find_successor(get_completion_entry(set)));
+        complete.map(|successor| successor.generation)
     }
 
-    /// Makes the successors pending again if their reset has overlooked one of the first `set_count`
-    /// sets.
-    pub fn with_overlooked_sets(mut self, set_count: usize) -> Self {
-        if let Some(id) = (0..set_count as u32).rfind(|&id| self.is_overlooked(SetId(id))) {
-            let entry = SetGeneration(self.get_generation(TOTAL_RESET_ENTRY).0 + u64::from(id) + 1);
-            self.merge_retirements(&Self::from_successor(OVERLOOKED_SETS_ENTRY, entry, false));
-        }
-        self
+    /// Returns whether the latest generation of `set` has got all its records.
+    pub fn is_complete(&self, set: SetId) -> bool {
+        !self.is_pending(set)
+            || self.find_complete_generation(set) == Some(self.get_generation(set))
     }
 
-    /// Returns the state after a reset that knows `set_count` sets has filled those that are pending.
-    pub fn activate_successors(&self, set_count: usize) -> Self {
-        let (mut result, sets) = (self.clone(), (0..set_count as u32).map(SetId));
-        for set in sets.clone().chain([OVERLOOKED_SETS_ENTRY]) {
-            result.0.entry(set).and_modify(|successor| successor.is_active = true);
-        }
-        if sets.clone().all(|set| self.is_entry_pending(set)) {
-            let lowest = sets.map(|set| self.get_generation(set)).min().unwrap_or_default();
-            result.merge_retirements(&Self::from_successor(TOTAL_RESET_ENTRY, lowest, true));
+    /// Returns the entries that make `generation` the pending successor of `set`.
+    pub fn begin_successor(&self, set: SetId, generation: SetGeneration) -> Self {
+        let mut result = Self::from_successor(set, generation, false);
+        if let Some(generation) = self.find_complete_generation(set) {
+            result.0.insert(get_completion_entry(set), Successor { generation, is_active: true });
         }
         result
     }
 
-    /// Returns whether `set` is from before the last reset of all known sets.
+    /// Returns the state in which the successors of `sets` are complete, but still pending.
+    pub fn complete_successors(&self, sets: &[SetId]) -> Self {
+        let mut result = self.clone();
+        for &set in sets {
+            let successor = Successor { generation: self.get_generation(set), is_active: true };
+            result.0.insert(get_completion_entry(set), successor);
+        }
+        result
+    }
+
+    /// Returns the state in which the successors of `sets` serve.
+    pub fn activate_successors(&self, sets: &[SetId]) -> Self {
+        let mut result = self.clone();
+        for &set in sets {
+            result.0.entry(set).and_modify(|successor| successor.is_active = true);
+        }
+        result
+    }
+
+    /// Returns whether a reset by release 0.4.0 has overlooked `set`.
     pub fn is_overlooked(&self, set: SetId) -> bool {
         self.get_generation(set) < self.get_generation(TOTAL_RESET_ENTRY)
     }
 
-    fn is_entry_pending(&self, set: SetId) -> bool {
-        self.0.get(&set).is_some_and(|successor| !successor.is_active)
+    /// Retires each of the first `set_count` sets that is overlooked and was never merged, because
+    /// clients may have used its keys on other sets. Returns whether there was one.
+    ///
+    /// A set that was added later also seems overlooked until its own entry is known. That entry
+    /// then outranks the one from this call.
+    pub fn retire_overlooked_sets(&mut self, set_count: usize) -> bool {
+        let generation = self.get_generation(TOTAL_RESET_ENTRY);
+        let merge = self.find_successor(OVERLOOKED_SETS_ENTRY).filter(|merge| merge.is_active);
+        let merged_count = merge.map_or(0, |merge| merge.generation.0.saturating_sub(generation.0));
+        let mut has_changed = false;
+        for set in (merged_count..set_count as u64).map(|index| SetId(index as u32)) {
+            if self.is_overlooked(set) {
+                has_changed |= self.merge_retirements(&self.begin_successor(set, generation));
+            }
+        }
+        has_changed
     }
 
     /// Adopts the later state of each set, and returns whether any has changed.
@@ -193,6 +213,42 @@ mod tests {
             assert!(generation < successor && successor < SetGeneration::INVALID);
             generation = successor;
         }
+    }
+
+    #[test]
+    fn interrupted_resets_remember_the_last_generation_that_was_complete() {
+        let set = SetId(3);
+        let mut known = Retirements::from_successor(set, SetGeneration(1), true);
+        for generation in [2, 3].map(SetGeneration) {
+            known.merge_retirements(&known.begin_successor(set, generation));
+            assert_eq!(known.find_complete_generation(set), Some(SetGeneration(1)));
+            assert!(!known.is_complete(set));
+        }
+        known.merge_retirements(&known.complete_successors(&[set]));
+        assert!(known.is_complete(set) && known.is_pending(set));
+        known.merge_retirements(&known.begin_successor(set, SetGeneration(4)));
+        assert_eq!(known.find_complete_generation(set), Some(SetGeneration(3)));
+        assert_eq!(known.iter().count(), 1);
+    }
+
+    #[test]
+    fn only_overlooked_sets_without_a_merge_are_retired() {
+        let mut known = Retirements::default();
+        for (set, generation) in
+            [(SetId(0), 100), (TOTAL_RESET_ENTRY, 100), (OVERLOOKED_SETS_ENTRY, 102)]
+        {
+            known.merge_retirements(&Retirements::from_successor(
+                set,
+                SetGeneration(generation),
+                true,
+            ));
+        }
+        assert!(known.retire_overlooked_sets(4));
+        known.merge_retirements(&Retirements::from_successor(SetId(3), SetGeneration(100), true));
+        assert_eq!(
+            [0, 1, 2, 3].map(|set| known.is_pending(SetId(set))),
+            [false, false, true, false]
+        );
     }
 
     #[test]

@@ -41,12 +41,6 @@ impl RegisterId {
         Self(hasher.chain_update(&key.key).finalize().into())
     }
 
-    pub fn for_change_page(key: &ObjectKey, index: u64) -> Self {
-        // No bucket name starts with a slash.
-        let hasher = Sha256::new().chain_update("/changes").chain_update(Self::for_key(key).0);
-        Self(hasher.chain_update(index.to_be_bytes()).finalize().into())
-    }
-
     /// Returns the placement slot, which the cluster map assigns to a set.
     pub fn get_slot(&self) -> u16 {
         u16::from_be_bytes([self.0[0], self.0[1]])

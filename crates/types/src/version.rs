@@ -28,6 +28,8 @@ pub struct Feature {
 impl Feature {
     /// A record or part may have [optional fields](crate::optional_fields).
     pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
+    /// No node merges old records into live keys, and only admin keys can use the export bucket.
+    pub const SALVAGE_EXPORT: Self = Self { first_version: 5 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

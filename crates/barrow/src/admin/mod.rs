@@ -93,20 +93,10 @@ pub enum AdminCommand {
         #[command(flatten)]
         config: ConfigArgument,
     },
-    /// Retire a set that has lost 5 or more disks, and start an empty successor. It deletes nothing
-    ResetSet {
-        /// The set's number, as `status` shows it
-        set: u32,
-        /// Confirm that the set's objects are lost until `salvage` restores them from 8 old disks
-        #[arg(long, required = true)]
-        accept_data_loss: bool,
-        #[command(flatten)]
-        config: ConfigArgument,
-    },
-    /// Restore the objects of a retired set from any 8 of its old disks. Exits 2 if some remain lost
+    /// Retire a set that has lost 5 or more disks, and start a successor. It deletes nothing
+    ResetSet(retirement::ResetArguments),
+    /// Restore the lost objects of a reset set from any 8 old disks, and list or export their other versions. Exits 2 if some cannot be copied
     Salvage(salvage::SalvageArguments),
-    /// End the suspension of access keys after a reset, without a salvage. First revoke leaked keys again, and correct the buckets' settings
-    ConfirmRecords(ConfigArgument),
     /// Delete what the disks of a set keep from before its reset
     EraseRetired {
         /// The set's number, as `status` shows it
@@ -172,13 +162,8 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
                 "Retention and expiry follow the wall clocks. Status shows that within a minute."
             );
         }
-        AdminCommand::ResetSet { set, config, .. } => {
-            retirement::reset_set(&config.create_admin_client()?, SetId(set)).await?
-        }
+        AdminCommand::ResetSet(arguments) => retirement::reset_sets(arguments).await?,
         AdminCommand::Salvage(arguments) => return salvage::run_salvage(arguments).await,
-        AdminCommand::ConfirmRecords(config) => {
-            retirement::confirm_records(&config.create_admin_client()?).await?
-        }
         AdminCommand::EraseRetired { set, config, .. } => {
             retirement::erase_retired_data(&config.create_admin_client()?, SetId(set)).await?
         }

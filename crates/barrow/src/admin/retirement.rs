@@ -1,15 +1,41 @@
-//! `barrow admin reset-set`, `confirm-records` and `erase-retired`.
+//! `barrow admin reset-set` and `erase-retired`.
+
+use std::path::PathBuf;
 
 use anyhow::Result;
-use barrow_admin::retirement::{ConfirmRecords, EraseRetired, ResetSet};
+use barrow_admin::retirement::{EraseRetired, ResetSet};
 use barrow_types::SetId;
+use clap::Args;
 
 use super::AdminClient;
 use super::output::{escape_name, summarize_first_lines};
+use super::salvage::{convert_paths, list_unsalvaged_versions};
+use crate::ConfigArgument;
 
-pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
-    let report = client.call_newest_node(&ResetSet { set }).await?;
-    for other in &report.awaited_sets {
+#[derive(Args)]
+pub struct ResetArguments {
+    /// The set's number, as `status` shows it
+    #[arg(value_name = "SET", required = true)]
+    sets: Vec<u32>,
+    /// Where an old disk of the set is mounted, on any node. A set keeps its keys only if 4 old disks remain, in place or here. Can be repeated
+    #[arg(long = "from", value_name = "DIRECTORY")]
+    directories: Vec<PathBuf>,
+    /// Confirm that the set's objects are lost until `salvage` restores or exports them from 8 old disks
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub async fn reset_sets(arguments: ResetArguments) -> Result<()> {
+    let call = ResetSet {
+        sets: arguments.sets.into_iter().map(SetId).collect(),
+        paths: convert_paths(&arguments.directories)?,
+    };
+    let report = arguments.config.create_admin_client()?.call_newest_node(&call).await?;
+    for (set, other) in
+        call.sets.iter().flat_map(|set| report.awaited_sets.iter().map(move |other| (set, other)))
+    {
         println!(
             "Set {0} is retired, but does not serve yet, because set {1} needs a reset too. Reset it, \
              or return its disks and reset set {0} again.",
@@ -19,10 +45,17 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
     for set in &report.activated_sets {
         println!("Set {} serves again. Do not return its old disks to their positions.", set.0);
     }
+    for set in &report.empty_sets {
+        println!(
+            "Set {} has none of its keys, because fewer than 4 old disks have complete records. \
+             `barrow admin salvage` lists the keys that old disks know, and copies them with --export.",
+            set.0
+        );
+    }
     for (set, key) in &report.first_omitted_keys {
         println!(
-            "Set {} had no space for its keys from {} on, which are absent until a salvage. Do not \
-             erase its old data; see \"Lost set\" in the runbook.",
+            "Set {} had no space for its keys from {} on, so they are absent. Do not erase its old \
+             data before `barrow admin salvage --export` has copied them.",
             set.0,
             escape_name(key)
         );
@@ -30,42 +63,27 @@ pub async fn reset_set(client: &AdminClient, set: SetId) -> Result<()> {
     for records in &report.skipped_records {
         println!("skipped: {}", escape_name(records));
     }
-    if report.has_lost_records {
-        println!(
-            "No disk has survived, so no bucket exists, and revoked keys must be revoked again."
-        );
-    }
-    if report.has_unconfirmed_records {
-        println!(
-            "Too few disks have survived to know the latest revocations and bucket settings. All other \
-             access keys are suspended, versioning is enabled, and lifecycle rules are disabled. A \
-             salvage undoes that; without 8 old disks, see `barrow admin confirm-records --help`."
-        );
-    }
     if report.lost_object_count > 0 {
         let names: Vec<_> = report.lost_objects.iter().map(|name| escape_name(name)).collect();
         println!(
-            "Lost objects that its surviving disks know: {}. `barrow admin at-risk` lists them all:{}",
+            "Lost objects: {}. `barrow admin at-risk` lists them all, and `barrow admin salvage` \
+             restores them from any 8 old disks, survivors included:{}",
             report.lost_object_count,
             summarize_first_lines(&names, report.lost_object_count)
-        );
-    }
-    if !report.activated_sets.is_empty() {
-        println!(
-            "`barrow admin salvage` restores objects from any 8 old disks, survivors included."
         );
     }
     Ok(())
 }
 
 pub async fn erase_retired_data(client: &AdminClient, set: SetId) -> Result<()> {
+    // Damaged old data must be erasable too.
+    match list_unsalvaged_versions(client, set).await {
+        Ok(names) => {
+            names.iter().for_each(|name| println!("neither restored nor exported: {name}"))
+        }
+        Err(error) => eprintln!("warning: the old versions cannot be listed: {error:#}"),
+    }
     client.call_cluster(&EraseRetired { set }).await?;
     println!("The disks of set {} have no data from before its reset.", set.0);
-    Ok(())
-}
-
-pub async fn confirm_records(client: &AdminClient) -> Result<()> {
-    client.call_cluster(&ConfirmRecords).await?;
-    println!("No access key is suspended. The buckets keep their current settings.");
     Ok(())
 }

@@ -11,8 +11,8 @@ use barrow_testkit::{Cluster, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::outdated_survivors::{replace_other_disks_and_reset, stop_survivors};
-use crate::salvage::check_salvage;
+use crate::lost_objects::reset_set_from;
+use crate::reset_sources::{replace_other_disks, stop_survivors};
 use crate::{BUCKET, configure_cluster, start_cluster_with};
 
 pub const NODE_COUNT: usize = 3;
@@ -316,7 +316,7 @@ async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result
 }
 
 #[tokio::test]
-async fn salvage_under_wrong_clocks_restores_a_retention() -> Result<()> {
+async fn reset_under_wrong_clocks_imports_a_retention() -> Result<()> {
     let (cluster, client) = &start_nodes_with_clocks(12).await?;
     client.set_versioning(BUCKET, "Enabled").await?;
     client.enable_object_lock(BUCKET).await?;
@@ -329,8 +329,7 @@ async fn salvage_under_wrong_clocks_restores_a_retention() -> Result<()> {
     );
     client.send(&request.with_body(document)).await?;
     (1..12).try_for_each(|index| set_clock_offset(cluster, index, "+1y"))?;
-    let old_disks = replace_other_disks_and_reset(cluster).await?;
-    check_salvage(cluster, &old_disks, "--yes", (0, "")).await?;
+    reset_set_from(cluster, &replace_other_disks(cluster).await?[..1]).await?;
     assert_locked(client, version).await;
     Ok(())
 }

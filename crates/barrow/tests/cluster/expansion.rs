@@ -377,7 +377,12 @@ async fn reset_learns_of_added_sets_from_surviving_disks() -> Result<()> {
     cluster.start_nodes(2..4).await?;
     wait_for_disks(&cluster, "blank", 6).await?;
     wait_for_disks(&cluster, "catching_up", 6).await?;
-    assert_refused(&old_path, "admin reset-set 0 --accept-data-loss", "may own its keys").await?;
+    assert_refused(
+        &old_path,
+        "admin reset-set 0 --accept-data-loss",
+        "needs set 1 to accept writes",
+    )
+    .await?;
 
     cluster.kill_nodes(0..4).await?;
     cluster.wipe_nodes(4..6).await?;

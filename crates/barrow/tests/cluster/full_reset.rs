@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use barrow_client::Content;
+use barrow_config::EXPORT_BUCKET;
 use barrow_testkit::{Cluster, wait_until};
 
 use crate::lost_objects::reset_set;
 use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks};
+use crate::salvage_export::read_index;
 use crate::{BUCKET, KIB, start_cluster, wait_for_answer};
 
 /// Leaves the survivors about `free_bytes`. Their reserve is 2 MiB.
@@ -31,7 +33,7 @@ async fn fill_survivors(cluster: &Cluster, free_bytes: u64) -> Result<()> {
     Ok(())
 }
 
-pub async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<()> {
+async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<()> {
     wait_until(&format!("reset-set prints {expected:?}"), || async {
         let output =
             cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await?;
@@ -43,7 +45,7 @@ pub async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<
 }
 
 #[tokio::test]
-async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<()> {
+async fn reset_refuses_full_survivors_or_leaves_keys_to_an_export() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     for index in 0..300 {
         client.put_object(BUCKET, &index.to_string(), Content::new(index, 12_000)).await?;
@@ -60,8 +62,17 @@ async fn reset_refuses_full_survivors_or_leaves_keys_to_the_salvage() -> Result<
         .await?;
     cluster.clear_fault("all").await?;
     cluster.wait_until_healthy().await?;
-    check_salvage(cluster, &[], "--yes", (0, "Versions restored")).await?;
-    assert_eq!(client.list_objects(BUCKET, "").await?.len(), 300);
+    check_salvage(cluster, &[], "--export --yes", (0, "Versions exported")).await?;
+    let live = client.list_objects(BUCKET, "").await?.into_iter();
+    let exported = read_index(client).await?.into_iter();
+    let copies = live.map(|object| (BUCKET, object.key.clone(), object.key));
+    let copies = Vec::from_iter(
+        copies.chain(exported.map(|entry| (EXPORT_BUCKET, entry.object, entry.key.key))),
+    );
+    assert_eq!(copies.len(), 300);
+    for (bucket, key, original_key) in copies {
+        client.verify_object(bucket, &key, Content::new(original_key.parse()?, 12_000)).await?;
+    }
     Ok(())
 }
 

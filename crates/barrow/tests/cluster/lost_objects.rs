@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use barrow_client::{Client, Content};
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::{Cluster, Disk, wait_until};
 use serde_json::Value;
 
 use crate::repair::{upload_master, verify_master, wait_for_status};
@@ -20,10 +20,26 @@ pub async fn lose_set(cluster: &Cluster) -> Result<()> {
     reset_set(cluster).await
 }
 
+/// Resets `sets`, with the old disks `mounted`. Returns the exit status, and all output.
+pub async fn try_reset(cluster: &Cluster, sets: &str, mounted: &[Disk]) -> Result<(i32, String)> {
+    let mut arguments = vec!["admin", "reset-set", "--accept-data-loss"];
+    arguments.extend(sets.split(' '));
+    arguments.extend(mounted.iter().flat_map(|disk| ["--from", disk.path.to_str().unwrap()]));
+    let output = cluster.try_command(&arguments).await?;
+    Ok((output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat())?))
+}
+
 /// Resets the lost set 0, and waits until all its disks serve.
 pub async fn reset_set(cluster: &Cluster) -> Result<()> {
+    reset_set_from(cluster, &[]).await
+}
+
+/// Like [`reset_set`], with further old disks.
+pub async fn reset_set_from(cluster: &Cluster, mounted: &[Disk]) -> Result<()> {
     wait_until("the set is reset", || async {
-        cluster.run_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await.map(|_| true)
+        let (status, text) = try_reset(cluster, "0", mounted).await?;
+        anyhow::ensure!(status == 0, "{text}");
+        Ok(true)
     })
     .await?;
     crate::s3_api::wait_for_newest_version(cluster).await?;

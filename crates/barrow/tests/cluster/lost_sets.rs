@@ -3,12 +3,13 @@
 use std::cell::Cell;
 
 use anyhow::Result;
-use barrow_client::{Content, Method, Request};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_config::Config;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::{Cluster, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId};
 use futures::future::join_all;
 
+use crate::salvage::replace_disks;
 use crate::{KIB, configure_cluster};
 
 pub const LOST_SET: SetId = SetId(1);
@@ -36,6 +37,23 @@ impl Site {
         self.cluster.kill_nodes(nodes).await?;
         nodes.iter().try_for_each(|&node| self.cluster.nodes[node].disks[0].wipe_files())?;
         self.cluster.start_nodes(nodes).await
+    }
+
+    /// Returns a client of a node outside [`LOST_SET`].
+    pub fn create_client(&self) -> Client {
+        self.cluster.create_node_client(self.list_nodes(SetId(0))[0])
+    }
+
+    /// Gives the first `member_count` members of [`LOST_SET`] empty disks, restarts all its nodes,
+    /// and returns the old disks, whose paths end with `suffix`.
+    pub async fn replace_members(&self, member_count: usize, suffix: &str) -> Result<Vec<Disk>> {
+        let (nodes, mut old_disks) = (self.list_nodes(LOST_SET), Vec::new());
+        self.cluster.kill_nodes(nodes).await?;
+        for &node in &nodes[..member_count] {
+            old_disks.extend(replace_disks(&self.cluster, node..node + 1, suffix).await?);
+        }
+        self.cluster.start_nodes(nodes[member_count..].to_vec()).await?;
+        Ok(old_disks)
     }
 
     pub async fn reset_lost_set(&self) -> Result<()> {

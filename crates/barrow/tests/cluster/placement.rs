@@ -235,12 +235,11 @@ async fn sets_that_are_lost_together_are_reset_one_after_another() -> Result<()>
         keys.push(key);
     }
     site.cluster.wait_until_healthy().await?;
-    site.reset_sets(&Vec::from_iter(0..10), &[0, 1]).await?;
+    site.reset_sets(&Vec::from_iter(0..8), &[0, 1]).await?;
     let client = site.cluster.create_node_client(0);
     for key in &keys {
         assert_eq!(client.get_object(BUCKET, key).await?, "stored in its register");
-        // With 2 survivors, the reset has enabled versioning.
-        client.delete_version(BUCKET, key, "null").await?;
+        client.delete_object(BUCKET, key).await?;
         site.upload_on(key, site.get_home(key), 2).await?;
         client.verify_object(BUCKET, key, create_content(2)).await?;
     }

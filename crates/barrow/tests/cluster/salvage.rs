@@ -4,18 +4,15 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
-use barrow_client::{Client, Content, Method, Request};
+use barrow_client::{Client, Content};
 use barrow_testkit::{Cluster, Disk};
 use serde_json::Value;
 
-use crate::clocks::{install_clock_files, set_clock_offset};
-use crate::lost_objects::{reset_set, save_list};
+use crate::lost_objects::{reset_set, reset_set_from, save_list};
 use crate::repair::{upload_master, verify_master, wait_for_status};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
-use crate::second_format::format_cluster;
 use crate::{BUCKET, KIB, start_cluster};
 
 /// Gives `nodes` empty disks, and returns the old ones, whose paths end with `suffix`.
@@ -25,12 +22,16 @@ pub async fn replace_disks(
     suffix: &str,
 ) -> Result<Vec<Disk>> {
     cluster.kill_nodes(nodes.clone()).await?;
-    let replace_disk = |&disk: &&Disk| {
+    let replace_disk = |disk: &Disk| {
         let path = disk.path.with_extension(suffix);
         fs::rename(&disk.path, &path).and_then(|()| fs::create_dir(&disk.path))?;
         Ok(Disk { path, ..disk.clone() })
     };
-    let old_disks = cluster.list_disks()[nodes.clone()].iter().map(replace_disk).collect();
+    let old_disks = cluster.nodes[nodes.clone()]
+        .iter()
+        .flat_map(|node| &node.disks)
+        .map(replace_disk)
+        .collect();
     cluster.start_nodes(nodes).await?;
     old_disks
 }
@@ -88,14 +89,14 @@ async fn one_old_disk_and_seven_survivors_restore_what_has_not_changed() -> Resu
     client.put_object(BUCKET, "replaced", "later").await?;
 
     let old_files = read_files(old_disks);
-    check_salvage(cluster, &[], "--yes", (2, "superseded: 2, too few disks: 2")).await?;
-    check_salvage(cluster, &[], "/absent", (2, "no node has a disk of this cluster")).await?;
+    check_salvage(cluster, &[], "--yes", (2, "absent: 2, too few disks: 2")).await?;
+    check_salvage(cluster, &[], "/absent", (2, "no node has an old disk")).await?;
     check_salvage(cluster, old_disks, "", (2, "masters/master0")).await?;
-    check_salvage(cluster, old_disks, "--dry-run", (0, "restorable: 2, superseded: 2")).await?;
+    check_salvage(cluster, old_disks, "--dry-run", (0, "restorable: 2, absent: 2")).await?;
     check_salvage(cluster, old_disks, "--yes --prefix masters/f", (0, "Versions restored: 1."))
         .await?;
     assert!(verify_master(client, 0).await.is_err());
-    check_salvage(cluster, old_disks, "--yes", (0, "restored: 1, superseded: 2")).await?;
+    check_salvage(cluster, old_disks, "--yes", (0, "restored: 1, absent: 2")).await?;
     assert!(read_files(old_disks) == old_files, "salvage has changed an old disk");
 
     let is_linked = |path: &&PathBuf| fs::metadata(path).is_ok_and(|it| it.nlink() == 2);
@@ -105,7 +106,12 @@ async fn one_old_disk_and_seven_survivors_restore_what_has_not_changed() -> Resu
     cluster.wait_until_healthy().await?;
     let status = cluster.run_command(&["admin", "status"]).await?;
     assert!(status.contains("from before its reset: 7"), "{status}");
-    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    let erasure =
+        cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    assert!(
+        erasure.contains("nor exported: masters/deleted") && !erasure.contains("frame"),
+        "{erasure}"
+    );
     assert!(!cluster.run_command(&["admin", "status"]).await?.contains("its reset"));
     assert_eq!(cluster.find_files("manifest").len(), 2 * 12);
     verify_master(client, 0).await?;
@@ -130,17 +136,16 @@ async fn eight_old_disks_restore_buckets_versions_and_locks_after_two_total_loss
     cluster.wait_until_healthy().await?;
     let expected = list_versions(client).await?;
     let old_disks = replace_disks(cluster, 0..12, "first").await?;
-    reset_set(cluster).await?;
-    replace_disks(cluster, 0..12, "second").await?;
-    reset_set(cluster).await?;
+    reset_set_from(cluster, &old_disks[..4]).await?;
+    reset_set_from(cluster, &replace_disks(cluster, 0..12, "second").await?[..4]).await?;
 
-    check_salvage(cluster, &old_disks[5..], "--yes", (2, "too few disks: 4")).await?;
+    check_salvage(cluster, &old_disks[5..], "--yes", (2, "too few disks: 2")).await?;
     // With a ninth disk, a corrupt shard is rebuilt.
     for path in old_disks[3].find_files("shard") {
         let bytes = fs::read(&path)?;
         fs::write(path, [&[!bytes[0]], &bytes[1..]].concat())?;
     }
-    check_salvage(cluster, &old_disks[3..], "--yes", (0, "Versions restored: 4.")).await?;
+    check_salvage(cluster, &old_disks[3..], "--yes", (0, "Versions restored: 2.")).await?;
     assert_eq!(list_versions(client).await?, expected);
     for (id, content) in ids.iter().zip(contents) {
         client.verify_version(BUCKET, "master", id, content).await?;
@@ -149,7 +154,7 @@ async fn eight_old_disks_restore_buckets_versions_and_locks_after_two_total_loss
     assert_eq!(refusal.get_code(), "AccessDenied");
 
     client.delete_version(BUCKET, "master", &ids[2]).await?;
-    check_salvage(cluster, &old_disks[4..], "--yes", (0, "Versions superseded: 1.")).await?;
+    check_salvage(cluster, &old_disks[4..], "--yes", (0, "Versions absent: 1.")).await?;
     cluster.wait_until_healthy().await
 }
 
@@ -189,8 +194,7 @@ async fn old_disk_at_its_position_is_refused_until_it_is_erased() -> Result<()> 
 }
 
 #[tokio::test]
-async fn salvage_restores_revocations_empty_buckets_and_the_lock_of_a_recreated_bucket()
--> Result<()> {
+async fn four_old_disks_give_a_reset_the_revocations_and_buckets() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     add_key(cluster).await?;
     cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
@@ -198,11 +202,10 @@ async fn salvage_restores_revocations_empty_buckets_and_the_lock_of_a_recreated_
     client.set_versioning(BUCKET, "Enabled").await?;
     client.enable_object_lock(BUCKET).await?;
     let old_disks = replace_disks(cluster, 0..12, "old").await?;
-    reset_set(cluster).await?;
+    reset_set_from(cluster, &old_disks[8..]).await?;
     // As rclone does before every upload.
     client.create_bucket(BUCKET).await?;
 
-    check_salvage(cluster, &old_disks[4..], "--yes", (0, "the revocation of key leaked")).await?;
     let refusal = create_key_client(cluster, 0)?.list_objects(BUCKET, "").await.unwrap_err();
     assert_eq!(refusal.get_code(), "InvalidAccessKeyId");
     assert!(client.list_objects("empty", "").await?.is_empty());
@@ -219,19 +222,19 @@ async fn deletions_of_keys_and_buckets_outlast_a_second_reset() -> Result<()> {
         client.put_object(bucket, key, "content").await?;
     }
     let old_disks = &replace_disks(cluster, 0..12, "first").await?;
-    reset_set(cluster).await?;
-    check_salvage(cluster, old_disks, "--yes --prefix masters/k", (0, "restored: 1.")).await?;
+    reset_set_from(cluster, old_disks).await?;
     client.delete_object(BUCKET, "deleted").await?;
+    client.delete_object("recreated", "old").await?;
     client.delete_bucket("recreated").await?;
     client.create_bucket("recreated").await?;
     replace_disks(cluster, 0..5, "second").await?;
     reset_set(cluster).await?;
     cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
-    check_salvage(cluster, old_disks, "--yes", (0, "Versions superseded: 2.")).await
+    check_salvage(cluster, old_disks, "--yes", (0, "Versions absent: 2.")).await
 }
 
 #[tokio::test]
-async fn salvage_restores_a_lock_that_the_survivors_have_missed() -> Result<()> {
+async fn mounted_disk_gives_a_reset_the_lock_that_rolled_back_survivors_lack() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     client.set_versioning(BUCKET, "Enabled").await?;
     client.enable_object_lock(BUCKET).await?;
@@ -247,7 +250,7 @@ async fn salvage_restores_a_lock_that_the_survivors_have_missed() -> Result<()> 
     let old_disks = replace_disks(cluster, 4..12, "old").await?;
     snapshots.into_iter().try_for_each(|snapshot| snapshot?.roll_back_disk())?;
     cluster.start_nodes(0..4).await?;
-    reset_set(cluster).await?;
+    reset_set_from(cluster, &old_disks[..4]).await?;
 
     check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
     let refusal = client.delete_version(BUCKET, "master", &id).await.unwrap_err();
@@ -255,65 +258,6 @@ async fn salvage_restores_a_lock_that_the_survivors_have_missed() -> Result<()> 
     client.set_legal_hold(BUCKET, "master", &id, false).await?;
     check_salvage(cluster, &old_disks, "--yes", (0, "no version that the cluster lacks")).await?;
     Ok(client.delete_version(BUCKET, "master", &id).await?)
-}
-
-#[tokio::test]
-async fn salvage_of_disks_that_have_only_a_deletion_preserves_it() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
-    client.put_object(BUCKET, "deleted", "content").await?;
-    cluster.wait_until_healthy().await?;
-    let first_disks = replace_disks(cluster, 0..12, "first").await?;
-    reset_set(cluster).await?;
-    client.create_bucket(BUCKET).await?;
-    client.delete_object(BUCKET, "deleted").await?;
-    let second_disks = replace_disks(cluster, 0..12, "second").await?;
-    // After a loss of all disks, only the clock's seconds order the generations.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    reset_set(cluster).await?;
-    client.create_bucket(BUCKET).await?;
-
-    check_salvage(cluster, &second_disks, "--yes", (0, "no version that the cluster lacks"))
-        .await?;
-    check_salvage(cluster, &first_disks, "--yes", (0, "Versions superseded: 1.")).await
-}
-
-#[tokio::test]
-async fn disks_of_a_forgotten_higher_generation_do_not_retire_the_set() -> Result<()> {
-    let (cluster, client) = &mut start_cluster().await?;
-    replace_disks(cluster, 0..5, "first").await?;
-    reset_set(cluster).await?;
-    install_clock_files(cluster)?;
-    (0..12).try_for_each(|index| set_clock_offset(cluster, index, "-10m"))?;
-    let old_disks = crate::state_file::replace_machines(cluster, 0..12, "second").await?;
-    format_cluster(cluster).await?;
-    cluster.wait_until_healthy().await?;
-    check_salvage(cluster, &old_disks, "--yes", (2, "a higher generation than set 0")).await?;
-    client.create_bucket(BUCKET).await?;
-    cluster.wait_until_healthy().await
-}
-
-#[tokio::test]
-async fn requests_that_change_no_object_supersede_no_old_one() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
-    let content = Content::new(1, 100 * KIB);
-    client.put_object(BUCKET, "master", content).await?;
-    cluster.wait_until_healthy().await?;
-    let old_disks = replace_disks(cluster, 0..12, "old").await?;
-    reset_set(cluster).await?;
-    client.create_bucket(BUCKET).await?;
-    client.abort_upload(&client.create_upload(BUCKET, "master").await?).await?;
-    let create_request = |method| Request::new(method, format!("/{BUCKET}/master"));
-    let put = create_request(Method::PUT).with_body(content);
-    for request in [
-        put.clone().with_header("if-match", "\"absent\""),
-        put.with_header("content-md5", "AAAAAAAAAAAAAAAAAAAAAA=="),
-        create_request(Method::DELETE).with_header("if-match", "\"absent\""),
-        create_request(Method::DELETE).with_query("tagging", ""),
-    ] {
-        assert!(client.send(&request).await.is_err_and(|error| !error.is_retryable()));
-    }
-    check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
-    Ok(client.verify_object(BUCKET, "master", content).await?)
 }
 
 #[tokio::test]

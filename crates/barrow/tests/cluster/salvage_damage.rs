@@ -9,12 +9,13 @@ use anyhow::{Context, Result};
 use barrow_client::{Client, Content};
 use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
 use barrow_testkit::{Cluster, Disk, wait_until};
+use barrow_types::{ObjectKey, RegisterId};
 use fastrand::Rng;
 use tokio::time::timeout;
 
 use crate::corruption::flip_bit;
 use crate::integrity::CRC_POLYNOMIAL;
-use crate::lost_objects::{delete_lost, lose_set, reset_set, save_list};
+use crate::lost_objects::{delete_lost, lose_set, reset_set, reset_set_from, save_list};
 use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks, run_salvage};
 use crate::{BUCKET, KIB, start_cluster};
@@ -117,9 +118,10 @@ async fn disks_without_readable_records_do_not_pass_for_empty() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     client.put_object(BUCKET, "master", Content::new(1, 100 * KIB)).await?;
     let old_disks = replace_disks(cluster, 0..12, "old").await?;
-    reset_set(cluster).await?;
+    let (intact_disks, old_disks) = old_disks.split_at(4);
+    reset_set_from(cluster, intact_disks).await?;
     old_disks.iter().try_for_each(corrupt_database)?;
-    check_salvage(cluster, &old_disks, "--yes", (2, "the list may lack keys")).await
+    check_salvage(cluster, old_disks, "--yes", (2, "the list may lack keys")).await
 }
 
 #[tokio::test]
@@ -128,7 +130,7 @@ async fn disks_without_labels_do_not_pass_for_empty_beside_three_survivors() -> 
     client.put_object(BUCKET, "master", Content::new(1, 100 * KIB)).await?;
     cluster.wait_until_healthy().await?;
     let old_disks = replace_disks(cluster, 0..9, "old").await?;
-    reset_set(cluster).await?;
+    reset_set_from(cluster, &old_disks).await?;
     old_disks.iter().try_for_each(|disk| flip_bit(&disk.path.join("label"), 3))?;
     check_salvage(cluster, &old_disks, "--yes", (2, "the list may lack keys")).await
 }
@@ -184,9 +186,7 @@ async fn later_generation_does_not_hide_eight_disks_of_an_earlier_one() -> Resul
     let first_disks = replace_disks(cluster, 0..5, "first").await?;
     reset_set(cluster).await?;
     let second_disks = replace_disks(cluster, 0..12, "second").await?;
-    // After a loss of all disks, only the clock's seconds order the generations.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    reset_set(cluster).await?;
+    reset_set_from(cluster, &second_disks).await?;
 
     let old_disks = [&first_disks[..1], &second_disks[5..]].concat();
     check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 1.")).await?;
@@ -202,7 +202,7 @@ async fn spare_disks_locate_shards_that_match_their_checksums_but_not_their_part
     }
     cluster.wait_until_healthy().await?;
     let old_disks = &replace_disks(cluster, 0..12, "old").await?[..9];
-    reset_set(cluster).await?;
+    reset_set_from(cluster, old_disks).await?;
     for path in old_disks[0].find_files("shard") {
         let mut bytes = fs::read(&path)?;
         bytes.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
@@ -256,7 +256,7 @@ async fn any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object() ->
     let mut old_disks = replace_disks(cluster, 0..4, "first").await?;
     cluster.wait_until_healthy().await?;
     old_disks.extend(replace_disks(cluster, 0..12, "second").await?);
-    reset_set(cluster).await?;
+    reset_set_from(cluster, &old_disks).await?;
 
     for &size in &sizes {
         let paths = old_disks.iter().map(|disk| find_shard(disk, size));
@@ -275,6 +275,13 @@ async fn any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object() ->
     flip_bit(&old_disks[4].path.join("label"), 3)?;
     make_file_unreadable(&old_disks[5].path.join("label"))?;
     fs::remove_file(old_disks[6].path.join("label"))?;
+    // The nodes may still have the databases open that the reset has read.
+    cluster.kill_nodes(0..12).await?;
+    cluster.start_nodes(0..12).await?;
+    wait_for_status(cluster, "all disks serve", |status| {
+        status["sets"][0]["live_disk_count"] == 12
+    })
+    .await?;
 
     check_salvage(cluster, &old_disks, "--yes", (0, "Versions restored: 30.")).await?;
     for size in sizes {
@@ -370,11 +377,12 @@ async fn salvage_does_not_wait_for_hung_reads_that_it_does_not_need() -> Result<
 }
 
 /// Resets a set with one object and 7 survivors, and returns 2 further old disks. The first needs
-/// `delay_seconds` to list the object's directory.
+/// `delay_seconds` to list any directory whose name has the object's prefix.
 async fn reset_with_slow_listing(cluster: &mut Cluster, delay_seconds: u32) -> Result<Vec<Disk>> {
     cluster.wait_until_healthy().await?;
     let old_disks = replace_disks(cluster, 0..5, "old").await?[..2].to_vec();
     let shard = fs::canonicalize(&old_disks[0].find_files("shard")[0])?;
+    let prefix_directory = shard.ancestors().nth(2).context("a shard has no directory")?;
     // No disk fault applies to an old disk, so every node preloads a library.
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/slow_directory.c");
     let library = cluster.get_directory().join("slow_directory.so");
@@ -383,7 +391,7 @@ async fn reset_with_slow_listing(cluster: &mut Cluster, delay_seconds: u32) -> R
     let prefix = [
         "env".to_owned(),
         format!("LD_PRELOAD={}", library.display()),
-        format!("SLOW_DIRECTORY={}", shard.parent().context("a shard has no directory")?.display()),
+        format!("SLOW_DIRECTORY={}", prefix_directory.display()),
         format!("DELAY_SECONDS={delay_seconds}"),
     ];
     cluster.kill_nodes(0..12).await?;
@@ -412,6 +420,12 @@ async fn salvage_does_not_wait_for_a_hung_listing_that_it_does_not_need() -> Res
     let content = Content::new(1, 100 * KIB);
     client.put_object(BUCKET, "master", content).await?;
     let old_disks = &reset_with_slow_listing(cluster, 3600).await?;
+    // The old disks have no file of this key, so the salvage must not list its directory either.
+    let get_prefix = |key: &str| RegisterId::for_key(&ObjectKey::new(BUCKET, key)).0[0];
+    let later_key = (0..)
+        .map(|number| format!("later{number}"))
+        .find(|key| get_prefix(key) == get_prefix("master"));
+    client.put_object(BUCKET, &later_key.unwrap(), content).await?;
 
     let salvage = check_salvage(cluster, old_disks, "--yes", (0, "it was not listed in time"));
     timeout(Duration::from_mins(3), salvage).await.context("salvage waits for the listing")??;

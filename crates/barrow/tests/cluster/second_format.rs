@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use barrow_client::{Content, Method, Request};
+use barrow_client::Content;
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
 use serde_json::Value;
@@ -75,7 +75,7 @@ async fn disks_that_were_offline_during_a_format_undo_no_later_write() -> Result
 }
 
 #[tokio::test]
-async fn salvage_restores_the_disks_from_before_concurrent_formats() -> Result<()> {
+async fn salvage_exports_the_disks_from_before_concurrent_formats() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     let content = Content::new(1, 100 * KIB);
     client.put_object(BUCKET, "master", content).await?;
@@ -84,12 +84,5 @@ async fn salvage_restores_the_disks_from_before_concurrent_formats() -> Result<(
     try_join_all((0..4).map(|_| format_cluster(cluster))).await?;
     cluster.wait_until_healthy().await?;
     client.create_bucket(BUCKET).await?;
-    client.delete_object(BUCKET, "deleted").await?;
-    // Neither request changes the object.
-    client.abort_upload(&client.create_upload(BUCKET, "master").await?).await?;
-    let request = Request::for_object(Method::DELETE, BUCKET, "master").with_query("tagging", "");
-    assert_eq!(client.send(&request).await.unwrap_err().get_code(), "NoSuchKey");
-
-    check_salvage(cluster, old_disks, "--yes", (0, "Versions restored: 1, superseded: 1.")).await?;
-    Ok(client.verify_object(BUCKET, "master", content).await?)
+    check_salvage(cluster, old_disks, "--export --yes", (0, "Versions exported: 2.")).await
 }

@@ -7,6 +7,7 @@ mod old_peers;
 pub mod release;
 mod replaced_disk;
 mod state;
+mod unfinished_resets;
 pub mod upgrade;
 
 use std::fs;
@@ -98,14 +99,20 @@ fn find_cluster_id_line(config: &str) -> Result<&str> {
 /// Returns a stopped cluster with new ports and credentials on the disks in `archive`.
 async fn extract_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Result<Cluster> {
     let cluster = builder.with_setting("garbage.upload_expiry", "3650d").start().await?;
-    cluster.kill_nodes(0..12).await?;
+    load_archive(&cluster, archive).await?;
+    Ok(cluster)
+}
+
+/// Stops `cluster`, and gives it the id and the disks in `archive`.
+async fn load_archive(cluster: &Cluster, archive: &Path) -> Result<()> {
+    cluster.kill_nodes(cluster.list_running_nodes()).await?;
     cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
     let config = fs::read_to_string(&cluster.config_path)?;
-    run_tar(&cluster, "-xzf", archive, &[])?;
+    run_tar(cluster, "-xzf", archive, &[])?;
     let archived_config = fs::read_to_string(&cluster.config_path)?;
     let [new_id, archived_id] = [&config, &archived_config].map(|text| find_cluster_id_line(text));
     fs::write(&cluster.config_path, config.replace(new_id?, archived_id?))?;
-    Ok(cluster)
+    Ok(())
 }
 
 async fn start_archived_cluster(builder: ClusterBuilder, archive: &Path) -> Result<Cluster> {

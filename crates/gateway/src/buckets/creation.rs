@@ -50,8 +50,6 @@ impl Gateway {
         // so 9 disks must have it.
         match self.get_durable_bucket(name).await {
             Err(StoreError::NoSuchBucket) => {}
-            // The gap may hide the bucket's deletion, which this request must then outrank.
-            Ok(_) if self.get_known_revocations().has_open_gap() => {}
             result => return result,
         }
         // An interrupted format may have formatted enough disks for this request.

@@ -57,7 +57,7 @@ impl Gateway {
         Ok(latest)
     }
 
-    /// An added set takes its time from the others. A successor can get locked versions by salvage.
+    /// An added set takes its time from the others. A successor imports locked versions.
     fn is_original_set(&self, set: &SetClient) -> bool {
         set.generation == self.cluster.get_retirements().get_format_generation()
             && self.cluster.map.get_initial_map().list_sets().any(|id| id == set.id)

@@ -1,6 +1,6 @@
 //! Reads the cluster records of a single disk, whose values may be outdated or undecided.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use barrow_consensus::AcceptorState;
@@ -14,11 +14,9 @@ use barrow_set_client::{CallError, SetClient};
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId};
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
 use super::ClusterRecord;
-use crate::state::Gateway;
 
 /// The registers of one disk, which need not belong to a set with a quorum.
 #[async_trait]
@@ -130,20 +128,4 @@ pub(crate) async fn list_set_names(
 
 fn extract_names(scope: &str, rows: Vec<IndexRow>) -> impl Iterator<Item = String> {
     rows.into_iter().map(|row| parse_indexed_key(&row.key[scope.len()..]))
-}
-
-/// Returns every record that any of `disks` has, merged over all of them.
-pub(super) async fn read_old_records<R: ClusterRecord>(
-    gateway: &Gateway,
-    disks: &[&dyn RecordDisk],
-) -> Result<BTreeMap<R::Name, R>, StoreError> {
-    let scans = disks.iter().map(|&disk| list_disk_names(disk, R::INDEX_SCOPES));
-    let indexed_names: BTreeSet<_> = try_join_all(scans).await?.into_iter().flatten().collect();
-    let names = Vec::from_iter(R::list_names(gateway, indexed_names));
-    let mut merged = vec![R::default(); names.len()];
-    for &disk in disks {
-        let records = read_disk_records::<R>(disk, &names).await?;
-        merged.iter_mut().zip(&records).for_each(|(merged, record)| merged.merge_record(record));
-    }
-    Ok(names.into_iter().zip(merged).collect())
 }

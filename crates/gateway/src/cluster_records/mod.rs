@@ -9,19 +9,15 @@
 //! | `replicator` | Repairs differences between sets, and finishes interrupted changes |
 //! | `joining` | Gives all records to an added set, or to the successor of a retired one |
 //! | `counted_time` | Gives a set its first counted time |
-//! | `gaps` | Protects the cluster while a reset may have lost changes of the records |
-//! | `salvage` | Restores the records that only old disks have |
 //! | `disks` | Reads the records of a single disk |
 //!
 //! A further kind of record implements [`ClusterRecord`] and gets an entry in [`KINDS`].
 
 mod counted_time;
 mod disks;
-mod gaps;
 mod joining;
 mod map;
 mod replicator;
-mod salvage;
 mod storage;
 
 use std::collections::BTreeSet;
@@ -35,7 +31,6 @@ pub use self::disks::RecordDisk;
 pub(crate) use self::disks::list_set_names;
 use self::joining::JoinableKind;
 use self::replicator::ReplicatedKind;
-pub use self::salvage::OldRecords;
 use crate::state::Gateway;
 
 /// Every implementation of [`ClusterRecord`], in the order in which they are copied.

@@ -7,9 +7,7 @@ use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
 use barrow_set_client::SetClient;
-use barrow_types::{
-    ObjectInfo, ObjectKey, READ_QUORUM, RegisterId, SetId, UploadId, UploadRef, VersionId,
-};
+use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SetId, UploadId, UploadRef, VersionId};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -96,9 +94,6 @@ impl Administration {
             Availability::Unavailable => return Ok(LostObjectDeletion::Unproven),
             Availability::Lost => {}
         }
-        if self.find_unmerged_copy(&located.set, located.register, &object).await.is_some() {
-            return Ok(LostObjectDeletion::Unproven);
-        }
         // Files also disappear with a version that is deleted meanwhile.
         if located.set.read_version(located.get_upload_ref(id)).await?.is_none() {
             return Ok(LostObjectDeletion::Changed);
@@ -132,26 +127,6 @@ impl Administration {
         Ok(LostObjectDeletion::Deleted)
     }
 
-    /// Returns an overlooked set that may have the files of `object`, whose record is on `owner`. A
-    /// merge moves the record first, and leaves the files if they do not fit.
-    async fn find_unmerged_copy(
-        &self,
-        owner: &SetClient,
-        register: RegisterId,
-        object: &ObjectInfo,
-    ) -> Option<SetId> {
-        let retirements = self.cluster.get_retirements();
-        for set in self.cluster.list_sets() {
-            if set.id != owner.id
-                && retirements.is_overlooked(set.id)
-                && set.check_availability(register, object).await != Availability::Lost
-            {
-                return Some(set.id);
-            }
-        }
-        None
-    }
-
     /// Fewer than 8 holders prove no loss: the other members may each lack another part. Returns
     /// `None` if the object has been deleted.
     async fn check_object(
@@ -177,14 +152,6 @@ impl Administration {
         } else if let Ok(object) = read_object.await {
             let object = object?;
             entry.availability = set.check_availability(register, &object).await;
-            if entry.availability == Availability::Lost
-                && let Some(SetId(source)) = self.find_unmerged_copy(set, register, &object).await
-            {
-                entry.availability = Availability::Unavailable;
-                entry.repair_error = Some(format!(
-                    "set {source} may have the shards; name its disks in `barrow admin salvage`"
-                ));
-            }
             if entry.has_undecodable_part() {
                 entry.availability = entry.availability.max(Availability::Unavailable);
             }

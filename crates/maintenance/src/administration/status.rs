@@ -73,10 +73,9 @@ impl Administration {
             let elapsed = barrier.map_or(LATE_THRESHOLD, |time| time.elapsed());
             let pause = (elapsed / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
             if health <= expected || elapsed + pause >= LATE_THRESHOLD {
-                let retirements = self.cluster.get_local_retirements();
+                let retirements = self.cluster.get_retirements();
                 let sets = summaries.into_iter().map(|SetSummary { status, .. }| SetStatus {
-                    is_reset_pending: retirements.is_pending(SetId(status.set))
-                        || retirements.count_required_sets() > 0,
+                    is_reset_pending: retirements.is_pending(SetId(status.set)),
                     ..status
                 });
                 let sets = sets.collect();

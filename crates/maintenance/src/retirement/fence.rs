@@ -14,7 +14,9 @@ use barrow_protocol::messages::{
     EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
 };
 use barrow_set_client::{CallError, Retry, SetClient};
-use barrow_types::{DiskId, MemberSet, Retirements, SetId, Timestamp, mark_rare_branch};
+use barrow_types::{
+    DiskId, MemberSet, Retirements, SetGeneration, SetId, Timestamp, mark_rare_branch,
+};
 use futures::future::join_all;
 
 use super::RetirementError;
@@ -47,26 +49,33 @@ impl Administration {
         };
         states.iter().for_each(|state| self.cluster.adopt_retirements(&state.retirements));
         let returned: MemberSet =
-            MemberSet::ALL.iter().filter(|&it| states[it].is_retired).collect();
+            MemberSet::ALL.iter().filter(|&member| states[member].is_retired).collect();
         let is_active = !self.cluster.get_retirements().is_pending(set.id);
-        if matches!(plan, ResetPlan::Retire { .. }) && is_active && !returned.is_empty() {
-            let disks = set.describe_members(returned);
-            return Err(RetirementError::OldDisksReturned { set: set.id.0, disks });
+        match plan {
+            ResetPlan::LockLost => Err(RetirementError::LockLost { set: set.id.0 }),
+            ResetPlan::NotLost { formatted_count } => {
+                Err(RetirementError::SetNotLost { set: set.id.0, formatted_count })
+            }
+            ResetPlan::Retire { .. } if is_active && !returned.is_empty() => {
+                let disks = set.describe_members(returned);
+                Err(RetirementError::OldDisksReturned { set: set.id.0, disks })
+            }
+            plan => Ok(plan),
         }
-        Ok(plan)
     }
 
     /// Makes all disks of `set` members of a pending successor. `attempt` must have their locks.
+    /// A new generation also exceeds `highest_mounted`, which the cluster may have forgotten.
     pub(super) async fn retire_disks(
         &self,
         set: &SetClient,
         attempt: ResetAttempt,
         plan: ResetPlan,
+        highest_mounted: SetGeneration,
     ) -> Result<(), RetirementError> {
         let (generation, is_new_generation) = match plan {
-            ResetPlan::LockLost => return Err(RetirementError::LockLost { set: set.id.0 }),
-            ResetPlan::NotLost { formatted_count } => {
-                return Err(RetirementError::SetNotLost { set: set.id.0, formatted_count });
+            ResetPlan::LockLost | ResetPlan::NotLost { .. } => {
+                unreachable!("plan_reset fails instead")
             }
             ResetPlan::Resume(generation) => {
                 mark_rare_branch!("a reset continues an unfinished one");
@@ -74,7 +83,7 @@ impl Administration {
             }
             ResetPlan::Retire { highest_generation } => {
                 let now = self.read_generation_time(set.id).await?;
-                (highest_generation.generate_successor(now, attempt.0), true)
+                (highest_generation.max(highest_mounted).generate_successor(now, attempt.0), true)
             }
         };
         self.call_all_disks(set, |disk| RetireDisk {
@@ -84,7 +93,8 @@ impl Administration {
             is_new_generation,
         })
         .await?;
-        self.announce_retirements(&Retirements::from_successor(set.id, generation, false)).await;
+        let successor = self.cluster.get_retirements().begin_successor(set.id, generation);
+        self.announce_retirements(&successor).await;
         Ok(())
     }
 
@@ -109,11 +119,23 @@ impl Administration {
         join_all(map.list_nodes().map(|node| cluster.exchange_retirements(node))).await;
     }
 
+    /// Returns once all 12 nodes of `set` have this node's retirements.
+    pub(super) async fn require_announcement(
+        &self,
+        set: &SetClient,
+    ) -> Result<(), RetirementError> {
+        let exchanges = set.disks.map(|disk| self.cluster.exchange_retirements(disk.node));
+        collect_replies(set, join_all(exchanges).await).map(drop)
+    }
+
     /// Deletes what the disks of the set `id` keep from before its resets.
     pub async fn erase_retired_data(&self, id: SetId) -> Result<(), RetirementError> {
         let set =
             self.cluster.fetch_set(id).await?.ok_or(RetirementError::UnknownSet { set: id.0 })?;
         self.call_all_disks(&set, EraseRetiredData).await?;
+        if self.cluster.get_retirements().is_overlooked(id) {
+            self.gateway.erase_contested_keys(&set).await?;
+        }
         tracing::warn!(set = id.0, "erased the data from before the reset of a set");
         Ok(())
     }
@@ -125,16 +147,25 @@ impl Administration {
         create_call: impl Fn(DiskId) -> C,
     ) -> Result<Vec<T>, RetirementError> {
         let calls = set.disks.map(|disk| self.cluster.call_node(disk.node, &create_call(disk)));
-        let (mut values, mut failures) = (Vec::new(), Vec::new());
-        for (member, reply) in join_all(calls).await.into_iter().enumerate() {
-            match reply.and_then(|result| result.map_err(CallError::from)) {
-                Ok(value) => values.push(value),
-                Err(error) => failures.push(format!("{}: {error}", set.describe_member(member))),
-            }
-        }
-        if failures.is_empty() {
-            return Ok(values);
-        }
-        Err(RetirementError::DisksUnavailable { set: set.id.0, failures })
+        let replies = join_all(calls).await.into_iter();
+        collect_replies(set, replies.map(|reply| Ok(reply??)).collect())
     }
+}
+
+/// Returns the values of `replies`, which are by member, or an error that names every disk that failed.
+fn collect_replies<T>(
+    set: &SetClient,
+    replies: Vec<Result<T, CallError>>,
+) -> Result<Vec<T>, RetirementError> {
+    let (mut values, mut failures) = (Vec::new(), Vec::new());
+    for (member, reply) in replies.into_iter().enumerate() {
+        match reply {
+            Ok(value) => values.push(value),
+            Err(error) => failures.push(format!("{}: {error}", set.describe_member(member))),
+        }
+    }
+    if failures.is_empty() {
+        return Ok(values);
+    }
+    Err(RetirementError::DisksUnavailable { set: set.id.0, failures })
 }

@@ -1,4 +1,4 @@
-//! Gives a lost object its files back.
+//! Finds the files of an object on old disks, and gives them back to its set if it is lost.
 //!
 //! The object keeps its upload id, so its new shards equal the old ones. A survivor therefore links
 //! the shard that it still has, and needs no free space. The others are rebuilt.
@@ -13,7 +13,7 @@ use barrow_protocol::messages::{
     LinkRetiredShard, OldDisk, OldVolume, ReadOldShard, StoreManifest,
 };
 use barrow_protocol::records::ManifestReceipts;
-use barrow_set_client::{PartSalvage, RangeReader, SetClient, ShardSource};
+use barrow_set_client::{DecodedBody, PartSalvage, RangeReader, SetClient, ShardSource};
 use barrow_types::encoding::Versioned;
 use barrow_types::{
     Manifest, ManifestHash, MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, WRITE_QUORUM,
@@ -32,12 +32,12 @@ const PART_CONCURRENCY: usize = 3;
 
 /// Where the shards of one object are.
 pub(super) struct ObjectFiles<'a> {
-    /// The set that has the object's key now.
+    /// The set that has the object's key now. An export uses none of its files.
     set: &'a SetClient,
     upload: UploadRef,
     old_files: &'a OldFiles<'a>,
     encoded_manifest: Bytes,
-    parts: Vec<PartInfo>,
+    pub parts: Vec<PartInfo>,
     current: BTreeMap<MemberIndex, Inventory>,
     old: OldInventories<'a>,
     /// [`ShardSource::is_straggler`] by the location of the disk.
@@ -53,19 +53,47 @@ pub(super) enum FileSearch<'a> {
 }
 
 impl<'a> ObjectFiles<'a> {
+    /// Searches the live `set` first, and the old disks only if that lacks files.
     pub async fn find_files(
         old_files: &'a OldFiles<'a>,
         set: &'a SetClient,
         hash: ManifestHash,
     ) -> Result<FileSearch<'a>, StoreError> {
-        let upload = old_files.upload;
-        let current = set.list_member_files(upload).await;
+        let current = set.list_member_files(old_files.upload).await;
         let silent = !current.keys().copied().collect::<MemberSet>();
-        let manifest_count = current.values().filter(|it| it.manifests.contains(&hash)).count();
-        let encoded_manifest = match old_files.read_manifest(hash).await {
-            Some(encoded_manifest) => encoded_manifest,
-            None if manifest_count > 0 => set.fetch_encoded_manifest(upload, hash).await?,
-            None => return confirm_absence(old_files, set, MemberSet::EMPTY, silent),
+        Self::search_disks(old_files, set, hash, current, silent).await
+    }
+
+    /// Searches only the old disks. `set` is any set of the cluster.
+    pub async fn find_old_files(
+        old_files: &'a OldFiles<'a>,
+        set: &'a SetClient,
+        hash: ManifestHash,
+    ) -> Result<FileSearch<'a>, StoreError> {
+        Self::search_disks(old_files, set, hash, BTreeMap::new(), MemberSet::EMPTY).await
+    }
+
+    /// `current` has the files of the members of `set` that have answered. The `silent` ones have not.
+    async fn search_disks(
+        old_files: &'a OldFiles<'a>,
+        set: &'a SetClient,
+        hash: ManifestHash,
+        current: BTreeMap<MemberIndex, Inventory>,
+        silent: MemberSet,
+    ) -> Result<FileSearch<'a>, StoreError> {
+        let upload = old_files.upload;
+        let manifest_count =
+            current.values().filter(|files| files.manifests.contains(&hash)).count();
+        let live_manifest = match manifest_count {
+            0 => None,
+            _ => Some(set.fetch_encoded_manifest(upload, hash).await),
+        };
+        let encoded_manifest = match live_manifest {
+            Some(Ok(encoded_manifest)) => encoded_manifest,
+            failure => match old_files.read_manifest(hash).await.map(Ok).or(failure) {
+                Some(encoded_manifest) => encoded_manifest?,
+                None => return confirm_absence(old_files, set, MemberSet::EMPTY, silent),
+            },
         };
         let (parts, old) = (Manifest::from_bytes(&encoded_manifest)?.parts, Vec::new());
         let stragglers = Mutex::default();
@@ -88,7 +116,8 @@ impl<'a> ObjectFiles<'a> {
     fn find_missing_part_members(&self, old: &OldInventories<'_>) -> Option<MemberSet> {
         let list_members = |part: &PartInfo| {
             let old_sources = old.iter().filter(|(_, inventory)| has_blocks(inventory, part));
-            self.list_live_sources(part) | old_sources.map(|(it, _)| it.disk.member).collect()
+            self.list_live_sources(part)
+                | old_sources.map(|(source, _)| source.disk.member).collect()
         };
         let nonempty_parts = self.parts.iter().filter(|part| part.size > 0);
         let members = nonempty_parts.map(list_members).min_by_key(|members| members.len());
@@ -102,15 +131,10 @@ impl<'a> ObjectFiles<'a> {
         parts.retain(|part| self.list_holders(part) != self.list_serving_members());
         // A disk that cannot store its shards must not keep the other parts from their turn.
         parts.sort_by_cached_key(|part| self.list_holders(part).len());
-        let copy_unless_late = |(index, part): (usize, PartInfo)| async move {
-            if index > 0 && Instant::now() >= deadline {
-                return Ok((self.list_holders(&part).len() < WRITE_QUORUM).then_some(part.size));
-            }
-            self.copy_part(&part).await.map(|()| None)
-        };
-        let copies = stream::iter(parts).enumerate().map(copy_unless_late);
-        let sizes: Vec<_> = copies.buffer_unordered(PART_CONCURRENCY).try_collect().await?;
-        match sizes.into_iter().flatten().reduce(|total, size| total + size) {
+        let copy_part = |part| async move { self.copy_part(&part).await };
+        let mut skipped = copy_parts_until(parts, deadline, copy_part).await?;
+        skipped.retain(|part| self.list_holders(part).len() < WRITE_QUORUM);
+        match skipped.iter().map(|part| part.size).reduce(|total, size| total + size) {
             None => self.record_holders().await.map(|()| None),
             remaining_bytes => Ok(remaining_bytes),
         }
@@ -150,24 +174,46 @@ impl<'a> ObjectFiles<'a> {
     }
 
     async fn copy_part(&self, part: &PartInfo) -> Result<(), StoreError> {
+        let (salvage, locations) = self.open_part(part);
+        let result = self.store_shards(part, &salvage, &self.list_sources(part)).await;
+        self.record_defects(part, &salvage, &locations);
+        result
+    }
+
+    /// See [`PartSalvage::copy_body`].
+    pub async fn copy_body<F: Future<Output = Result<(), StoreError>>>(
+        &self,
+        part: &PartInfo,
+        store_body: impl Fn(DecodedBody) -> F,
+    ) -> Result<(), StoreError> {
+        let (salvage, locations) = self.open_part(part);
+        let result = salvage.copy_body(store_body).await;
+        self.record_defects(part, &salvage, &locations);
+        result
+    }
+
+    /// Also returns the location of each source. The old disks come first.
+    fn open_part(&self, part: &PartInfo) -> (PartSalvage<'a>, Vec<String>) {
         let (old_sources, live_sources) = (self.list_sources(part), self.list_live_sources(part));
-        let mut locations = Vec::from_iter(old_sources.iter().map(|it| it.describe_location()));
+        let mut locations =
+            Vec::from_iter(old_sources.iter().map(|source| source.describe_location()));
         locations.extend(self.set.describe_members(live_sources));
         let old_readers = old_sources
             .iter()
-            .map(|&it| (it.disk.member, Some(self.create_range_reader(it, part))));
+            .map(|&source| (source.disk.member, Some(self.create_range_reader(source, part))));
         let readers = old_readers.chain(live_sources.iter().map(|member| (member, None)));
         let sources = readers.zip(locations.clone()).map(|((member, read_range), location)| {
             let is_straggler = self.stragglers.lock().entry(location).or_default().clone();
             ShardSource { member, read_range, is_straggler }
         });
-        let salvage = PartSalvage::new(self.set, self.upload, part, sources.collect());
-        let result = self.store_shards(part, &salvage, &old_sources).await;
+        (PartSalvage::new(self.set, self.upload, part, sources.collect()), locations)
+    }
+
+    fn record_defects(&self, part: &PartInfo, salvage: &PartSalvage<'_>, locations: &[String]) {
         for (index, reason) in salvage.get_defects() {
             let name = format!("the shard of part {}", part.number);
             self.old_files.record_skipped_file(&name, &locations[index], &reason);
         }
-        result
     }
 
     /// `old_sources` are the first sources of `salvage`.
@@ -183,7 +229,8 @@ impl<'a> ObjectFiles<'a> {
             (disk.node, &disk.volume) == (position.node, &OldVolume::Position(position.index))
                 && !holders.contains(disk.member)
         };
-        let mut survivors = Vec::from_iter(old_sources.iter().map(|it| &it.disk).enumerate());
+        let mut survivors =
+            Vec::from_iter(old_sources.iter().map(|source| &source.disk).enumerate());
         survivors.retain(|(_, disk)| is_linkable(disk));
         let linkable: MemberSet = survivors.iter().map(|(_, disk)| disk.member).collect();
         let targets = self.list_serving_members() - holders - linkable;
@@ -229,6 +276,24 @@ impl<'a> ObjectFiles<'a> {
         }
         Ok(())
     }
+}
+
+/// Calls `copy_part` for at least one of `parts`, and for further ones until `deadline`. Returns the others.
+pub(super) async fn copy_parts_until<F: Future<Output = Result<(), StoreError>>>(
+    parts: Vec<PartInfo>,
+    deadline: Instant,
+    copy_part: impl Fn(PartInfo) -> F,
+) -> Result<Vec<PartInfo>, StoreError> {
+    let copy_part = &copy_part;
+    let copy_unless_late = |(index, part): (usize, PartInfo)| async move {
+        if index > 0 && Instant::now() >= deadline {
+            return Ok(Some(part));
+        }
+        copy_part(part).await.map(|()| None)
+    };
+    let copies = stream::iter(parts).enumerate().map(copy_unless_late);
+    let skipped: Vec<_> = copies.buffer_unordered(PART_CONCURRENCY).try_collect().await?;
+    Ok(skipped.into_iter().flatten().collect())
 }
 
 /// Only the `known` members have a part. Fails if a skipped file or the `silent` members of `set`

@@ -2,24 +2,27 @@
 //!
 //! | Step | Module | Effect |
 //! |---|---|---|
-//! | 1 | `fence` | The 12 disks move their files aside, and form an empty, *pending* successor |
-//! | 2 | `reset` | It gets the cluster records, its forwards, and the versions that survivors know |
-//! | 3 | `reset` | It becomes active, and serves. Its restored objects are lost |
-//! | 4 | `salvage`, `files` | On request, old disks give the objects their shards back |
+//! | 1 | `predecessor` | A reset refuses unless a live set or 4 old databases have the cluster records |
+//! | 2 | `fence` | The 12 disks move their files aside, and form an empty, *pending* successor |
+//! | 3 | `reset`, `import` | It gets the cluster records, its forwards and, from 4 old databases, its keys |
+//! | 4 | `reset` | It becomes active, and serves. Its imported objects are lost |
+//! | 5 | `salvage`, `files` | On request, old disks give those objects their shards back |
+//! | 6 | `export` | On request, every other version is copied to a separate bucket |
 //!
-//! Step 1 ends the old generation for good. All later steps use ordinary consensus on the successor,
-//! and only read the old disks, through `old_set`.
+//! Step 2 ends the old generation for good. Only step 3 writes old records, so no salvage changes
+//! the history of a key. All steps only read the old disks, through `old_set`.
 
+pub(crate) mod export;
 mod fence;
 mod files;
+mod import;
 mod old_files;
 mod old_member;
 mod old_set;
-mod outdated;
-mod overlooked;
-mod records;
+mod predecessor;
 pub(crate) mod reset;
 pub(crate) mod salvage;
+mod search;
 mod space;
 
 use barrow_protocol::StoreError;
@@ -32,7 +35,7 @@ pub enum RetirementError {
     UnknownSet { set: u32 },
     #[error("set {set} has {formatted_count} formatted disks, so it recovers without a reset")]
     SetNotLost { set: u32, formatted_count: usize },
-    #[error("the command needs the newest cluster version, but {0}")]
+    #[error("the command needs every node to run this release, but {0}")]
     UpgradeUnfinished(#[from] UpgradeError),
     #[error(
         "the command needs all 12 disks of set {set}; repeat it once these work: {}",
@@ -52,6 +55,26 @@ pub enum RetirementError {
     )]
     DisksFull { set: u32, disks: Vec<String> },
     #[error(
+        "no set serves, and none has 4 old disks with complete records, so the reset cannot know \
+         the cluster's sets, buckets and revoked keys; start every node, or name further old disks \
+         with --from. Without those, format a cluster with a new id, and export the objects to it \
+         with `barrow admin salvage --export`"
+    )]
+    ClusterRecordsUnknown,
+    #[error(
+        "nothing was changed, because set {set} has {database_count} old disks with the complete \
+         records of its last generation, and its keys need 4; name further disks, or omit --from to \
+         start the set without its keys. A disk that a release before 0.4.0 has formatted counts \
+         only at its position{}",
+        list_causes(failures)
+    )]
+    TooFewDatabases { set: u32, database_count: usize, failures: Vec<String> },
+    #[error(
+        "nothing was changed, because set {set} is lost too; only the last reset reads the disks of \
+         --from, so name all lost sets in this command"
+    )]
+    OtherSetLost { set: u32 },
+    #[error(
         "the reset of set {set} needs records that it cannot read; repeat the command, and if the error \
          stays, mount those disks at other paths for a salvage, and empty disks in their place: {}",
         failures.join("; ")
@@ -60,22 +83,20 @@ pub enum RetirementError {
     #[error("another reset of set {set} is running, or a node has restarted; repeat the command")]
     LockLost { set: u32 },
     #[error(
-        "set {set} cannot serve until every other set accepts writes or is reset too, because they \
-         may own its keys; repeat the command then: {source}"
+        "the reset needs set {set} to accept writes or to be reset too, because any set may own the \
+         keys of another; repeat the command then: {source}"
     )]
     OwnersUnknown { set: u32, source: StoreError },
-    #[error("the reset of set {set} has not finished; repeat the command: {source}")]
-    Unfinished { set: u32, source: StoreError },
-    #[error("no node has a disk of this cluster in {path:?}{}", failures.iter().map(|it| format!("; {it}")).collect::<String>())]
+    #[error("the reset has not finished; repeat the command: {0}")]
+    Unfinished(StoreError),
+    #[error("no node has an old disk in {path:?}{}", list_causes(failures))]
     NoOldDisk { path: String, failures: Vec<String> },
-    #[error(
-        "{location} cannot be salvaged, because it has a higher generation than set {set}; the \
-         clocks were earlier at the last format or reset than at the one before, or a release before \
-         0.4.0 has formatted the cluster again"
-    )]
-    HigherGeneration { location: String, set: u32 },
     #[error("the cluster has no position for {0:?}")]
     InvalidOldDisk(Box<OldDisk>),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+fn list_causes(failures: &[String]) -> String {
+    failures.iter().map(|failure| format!("; {failure}")).collect()
 }

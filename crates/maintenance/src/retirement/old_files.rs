@@ -24,12 +24,12 @@ pub(super) struct OldFiles<'a> {
     pub upload: UploadRef,
     skipped: Mutex<BTreeSet<String>>,
     /// Whether a listing may omit slow disks, although any may have a block that the others lack.
-    pub skips_slow_disks: bool,
+    skips_slow_disks: bool,
 }
 
 impl<'a> OldFiles<'a> {
-    pub fn new(old_set: &'a OldSet<'a>, upload: UploadRef) -> Self {
-        Self { old_set, upload, skipped: Mutex::default(), skips_slow_disks: false }
+    pub fn new(old_set: &'a OldSet<'a>, upload: UploadRef, skips_slow_disks: bool) -> Self {
+        Self { old_set, upload, skipped: Mutex::default(), skips_slow_disks }
     }
 
     /// Names each file that was skipped, with its disk and the reason.
@@ -37,20 +37,12 @@ impl<'a> OldFiles<'a> {
         self.skipped.lock().clone()
     }
 
-    /// Returns whether any old disk has a shard of the upload, or may have one.
-    pub async fn has_shards(&self) -> bool {
-        let has_shard = |inventories: &OldInventories<'_>| {
-            inventories.iter().any(|(_, it)| !it.committed.is_empty() || !it.corrupt.is_empty())
-        };
-        has_shard(&self.list_inventories(has_shard).await) || self.has_skipped_files()
-    }
-
     pub fn has_skipped_files(&self) -> bool {
         !self.skipped.lock().is_empty()
     }
 
     pub fn has_skipped_slow_disk(&self) -> bool {
-        self.skipped.lock().iter().any(|it| it.ends_with(SLOW_LISTING_REASON))
+        self.skipped.lock().iter().any(|file| file.ends_with(SLOW_LISTING_REASON))
     }
 
     pub fn record_skipped_file(&self, name: &str, location: &str, reason: &str) {
@@ -104,7 +96,7 @@ impl<'a> OldFiles<'a> {
             match timeout(PartSalvage::STRAGGLER_TIMEOUT, listings.next()).await {
                 Ok(Some((index, inventory))) => {
                     unanswered.remove(&index);
-                    inventories.extend(inventory.map(|it| (&members[index], it)));
+                    inventories.extend(inventory.map(|inventory| (&members[index], inventory)));
                 }
                 Err(_) if !self.skips_slow_disks || !is_enough(&inventories) => {}
                 Ok(None) | Err(_) => break,

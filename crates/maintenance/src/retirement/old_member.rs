@@ -16,7 +16,7 @@ use barrow_protocol::messages::{
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
-use barrow_types::{Limit, RegisterId, Retirements, SET_SIZE};
+use barrow_types::{Limit, RegisterId, Retirements};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -40,8 +40,6 @@ pub(super) struct OldMember<'a> {
     starts: OnceCell<DiskResult<Option<StartVector>>>,
     /// The merged `starts` of all disks of this generation that have been read.
     latest_starts: Arc<Mutex<StartVector>>,
-    /// If set, an I/O error of the database fails the call instead of setting `database_error`.
-    pub is_required: bool,
 }
 
 impl<'a> OldMember<'a> {
@@ -56,7 +54,6 @@ impl<'a> OldMember<'a> {
             database_error: OnceLock::new(),
             starts: OnceCell::new(),
             latest_starts,
-            is_required: false,
         }
     }
 
@@ -93,24 +90,6 @@ impl<'a> OldMember<'a> {
         starts.get_start_number(member) < self.latest_starts.lock().get_start_number(member)
     }
 
-    /// Returns `None` unless the disk knows a start with a nonce, which those of release 0.1.0 lack.
-    fn find_unique_starts(&self) -> Option<&StartVector> {
-        let starts = self.starts.get()?.as_ref().ok()?.as_ref()?;
-        has_common_start(starts, starts).then_some(starts)
-    }
-
-    /// Returns whether the starts prove that this disk has `other`'s history, or a continuation of it.
-    pub fn continues_history(&self, other: &Self) -> bool {
-        let starts = self.find_unique_starts().zip(other.find_unique_starts());
-        starts.is_some_and(|(own, other)| has_common_start(own, other) && own.includes(other))
-    }
-
-    /// Returns whether the disks are from two histories, or every member has started between their ends.
-    pub fn has_disjoint_starts(&self, other: &Self) -> bool {
-        let starts = self.find_unique_starts().zip(other.find_unique_starts());
-        starts.is_some_and(|(own, other)| !has_common_start(own, other))
-    }
-
     /// The inner error means that the data is missing or damaged. The outer one means that the disk
     /// or its node does not answer, which says nothing about the data.
     pub async fn call_disk<T, C: NodeCall<Reply = DiskResult<T>>>(
@@ -143,7 +122,6 @@ impl<'a> OldMember<'a> {
         let mut failure_count = 0;
         loop {
             sleep(PROBE_INTERVAL).await;
-            // The retirements of a reset view would activate the successors.
             let probe = ExchangeRetirements(Retirements::default());
             match self.cluster.call_node(self.disk.node, &probe).await {
                 Ok(_) => failure_count = 0,
@@ -169,13 +147,7 @@ impl<'a> OldMember<'a> {
             }
             Err(error) => Err(error.clone()),
         };
-        match result {
-            Err(error @ DiskError::Io(_)) if self.is_required => {
-                let (disk, reason) = (self.describe_location(), error.to_string());
-                Err(StoreError::DiskUnreachable { disk, reason })
-            }
-            result => Ok(result.map_err(|error| self.database_error.set(error)).ok()),
-        }
+        Ok(result.map_err(|error| self.database_error.set(error)).ok())
     }
 
     pub async fn scan_page(&self, prefix: Bytes, start: Bytes) -> Result<DiskScan, StoreError> {
@@ -185,14 +157,6 @@ impl<'a> OldMember<'a> {
         let scan = self.call_database(create_call).await?;
         Ok(scan.unwrap_or(DiskScan { rows: Vec::new(), end: Position::End }))
     }
-}
-
-/// Only a start number above `u32::MAX` has a nonce.
-fn has_common_start(left: &StartVector, right: &StartVector) -> bool {
-    (0..SET_SIZE).any(|member| {
-        let number = left.get_start_number(member);
-        number > u32::MAX.into() && number == right.get_start_number(member)
-    })
 }
 
 /// Returns a name such as `store7:/mnt/old`, or `store7/disk3` for a configured disk.

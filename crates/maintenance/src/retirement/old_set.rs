@@ -2,21 +2,23 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 use std::sync::Arc;
 
 use barrow_consensus::AcceptorState;
 use barrow_disk::DiskState;
-use barrow_gateway::{Gateway, RecordDisk};
+use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
-    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, BucketCopy, BucketInfo, BucketRecord,
-    CHANGE_LOG_SCOPE, CHANGE_PAGE_SCOPE, ChangePage, KeyRecord, RegisterRecord, RetiredVersion,
-    Version, VersionRecord, decode_record, format_version_key,
+    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, KeyRecord, RegisterRecord, RetiredVersion,
+    VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{Cluster, SetClient};
-use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{
+    MemberSet, ObjectKey, READ_QUORUM, RegisterId, SET_SIZE, SetGeneration, WRITE_QUORUM,
+};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -26,16 +28,6 @@ use super::old_member::{OldMember, PAGE_LENGTH};
 const VERSION_SCOPES: [&str; 2] = [ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE];
 /// Every acknowledged record is on one of any this many members.
 pub(super) const MIN_DATABASE_COUNT: usize = SET_SIZE - WRITE_QUORUM + 1;
-
-pub(super) struct OldVersion {
-    pub retired: RetiredVersion,
-    /// Whether the generations that have it have 8 members or 4 survivors. Fewer may have missed its deletion.
-    pub is_from_quorum: bool,
-    /// Whether it was deleted or replaced before the loss, which a few disks have missed.
-    pub is_outdated: bool,
-    /// Whether it is absent only from the record of disks that may be from another history of the set.
-    pub is_disputed: bool,
-}
 
 /// The old disks of one set, of any generations.
 pub(super) struct OldSet<'a> {
@@ -54,10 +46,6 @@ impl<'a> OldSet<'a> {
         Self { members: disks.into_iter().map(create_member).collect() }
     }
 
-    pub fn list_record_disks(&self) -> impl Iterator<Item = &dyn RecordDisk> {
-        self.list_generations().into_iter().flatten().map(|member| member as &dyn RecordDisk)
-    }
-
     /// Returns some keys that have a version on any old disk or on `live_set`, from `bucket/key` =
     /// `start` on, and the `start` of the next page.
     pub async fn list_keys(
@@ -65,7 +53,13 @@ impl<'a> OldSet<'a> {
         start: &str,
         live_set: Option<&SetClient>,
     ) -> Result<(BTreeSet<ObjectKey>, Option<String>), StoreError> {
-        let mut scans = self.scan_scopes(&VERSION_SCOPES, start).await?;
+        let mut scans = Vec::new();
+        for member in self.list_generations().into_iter().flatten() {
+            for scope in VERSION_SCOPES {
+                scans.push(member.scan_page(scope.into(), format!("{scope}{start}").into()));
+            }
+        }
+        let mut scans = try_join_all(scans).await?;
         if let Some(set) = live_set {
             for scope in VERSION_SCOPES {
                 scans.extend(scan_live_set(set, scope, start).await?);
@@ -92,59 +86,21 @@ impl<'a> OldSet<'a> {
     }
 
     /// Returns whether the skipped records may have keys that no other disk of their generation has.
-    pub fn may_omit_keys(&self, live_set: &SetClient) -> bool {
+    /// The live set has the keys of `live_generation`.
+    pub fn may_omit_keys(&self, live_generation: Option<SetGeneration>) -> bool {
         let is_complete = |members: &[OldMember<'_>]| {
-            members[0].disk.generation == live_set.generation
-                || count_readable_members(members)
+            Some(members[0].disk.generation) == live_generation
+                || count_complete_databases(members)
                     >= MIN_DATABASE_COUNT.min(self.count_possible_members(collect_members(members)))
         };
         let generations = self.list_generations();
         generations.is_empty() || !generations.into_iter().all(is_complete)
     }
 
-    /// Returns the members whose I/O errors may hide acknowledged records.
-    pub fn list_unreadable_members(&self) -> Vec<&OldMember<'a>> {
-        let mut generations = self.list_generations();
-        generations.retain(|members| count_readable_members(members) < MIN_DATABASE_COUNT);
-        generations.into_iter().flatten().filter(|member| member.has_io_error()).collect()
-    }
-
-    /// Preserves what the keys without versions know about deletions of still older versions.
-    pub async fn restore_change_logs(&self, gateway: &Gateway) -> Result<(), StoreError> {
-        for members in self.list_generations() {
-            for page in
-                read_indexed_records::<ChangePage>(members, CHANGE_PAGE_SCOPE.into()).await?
-            {
-                gateway.store_change_page(&page).await?;
-            }
-        }
-        let mut next_start = Some(String::new());
-        while let Some(start) = next_start {
-            let keys;
-            (keys, next_start) = merge_scans(&self.scan_scopes(&[CHANGE_LOG_SCOPE], &start).await?);
-            for members in self.list_generations() {
-                let ids = keys.iter().map(RegisterId::for_key).collect();
-                let mut records: Vec<KeyRecord> = read_records(members, ids).await?;
-                records.retain(KeyRecord::has_logged_deletion);
-                try_join_all(records.iter().map(|it| gateway.restore_change_log(it))).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether any generation has 8 members.
-    pub fn has_quorum(&self) -> bool {
-        self.list_generations().into_iter().any(|it| self.is_quorum(collect_members(it)))
-    }
-
-    pub fn is_quorum(&self, members: MemberSet) -> bool {
-        self.count_possible_members(members) >= READ_QUORUM
-    }
-
     /// A disk of an unknown generation counts for each, like one that has lost its database.
     fn count_possible_members(&self, members: MemberSet) -> usize {
-        let unknown = self.members.iter().filter(|it| !it.disk.has_known_generation());
-        (members | unknown.map(|it| it.disk.member).collect()).len()
+        let unknown = self.members.iter().filter(|member| !member.disk.has_known_generation());
+        (members | unknown.map(|member| member.disk.member).collect()).len()
     }
 
     pub fn list_generations(&self) -> Vec<&[OldMember<'a>]> {
@@ -152,66 +108,34 @@ impl<'a> OldSet<'a> {
         generations.filter(|members| members[0].disk.has_known_generation()).collect()
     }
 
-    async fn scan_scopes(
-        &self,
-        scopes: &[&'static str],
-        start: &str,
-    ) -> Result<Vec<DiskScan>, StoreError> {
-        let mut scans = Vec::new();
-        for member in self.list_generations().into_iter().flatten() {
-            for &scope in scopes {
-                scans.push(member.scan_page(scope.into(), format!("{scope}{start}").into()));
-            }
-        }
-        try_join_all(scans).await
-    }
-
-    /// Returns the versions of `key`, the newest first.
-    pub async fn list_versions(&self, key: &ObjectKey) -> Result<Vec<OldVersion>, StoreError> {
-        let (mut versions, mut later_records) = (BTreeMap::new(), Vec::new());
+    /// Returns the versions of `key` in all generations, each as the latest of those has it.
+    pub async fn list_versions(&self, key: &ObjectKey) -> Result<Vec<RetiredVersion>, StoreError> {
+        let mut versions = BTreeMap::new();
         for members in self.list_generations() {
-            let records: Vec<KeyRecord> =
-                read_records(members, vec![RegisterId::for_key(key)]).await?;
-            let found = read_versions(members, &records[0]).await?;
-            let bucket = read_bucket(members, &key.bucket).await?;
-            for version in found {
-                let entry = versions.entry(version.label.get_unique_id());
-                let (_, known_members) = entry.or_insert_with(|| {
-                    let mut retired = RetiredVersion::new(version, &records[0], &later_records);
-                    bucket.iter().for_each(|bucket| retired.set_bucket(bucket));
-                    (retired, MemberSet::EMPTY)
-                });
-                *known_members = *known_members | collect_deciding_members(members);
+            let mut groups = vec![members];
+            // Releases before 0.4.0 could begin another history of a set without a new generation.
+            // The ballots of two histories have no order, so either could hide the other's versions.
+            if members[0].disk.generation == SetGeneration::FIRST {
+                groups.extend(members.iter().map(slice::from_ref));
             }
-            later_records.extend(records);
+            let records =
+                try_join_all(groups.into_iter().map(|group| read_key(group, key))).await?;
+            for retired in records.into_iter().flat_map(|(_, versions)| versions) {
+                versions.entry(retired.version.label.upload).or_insert(retired);
+            }
         }
-        let create_version = |(retired, members)| OldVersion {
-            retired,
-            is_from_quorum: self.is_quorum(members),
-            is_outdated: false,
-            is_disputed: false,
-        };
-        Ok(versions.into_values().rev().map(create_version).collect())
+        Ok(versions.into_values().collect())
     }
 }
 
-/// Survivors that know every acknowledged change stand for all members, as they do in a reset. A
-/// salvage can thus add the keys for which the reset had no space.
-fn collect_deciding_members(members: &[OldMember<'_>]) -> MemberSet {
-    let is_survivor = |it: &&OldMember<'_>| !it.disk.directory.is_empty() && it.has_all_records();
-    let survivors: MemberSet =
-        members.iter().filter(is_survivor).map(|it| it.disk.member).collect();
-    if survivors.len() >= MIN_DATABASE_COUNT { MemberSet::ALL } else { collect_members(members) }
-}
-
-pub(super) fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
-    members.iter().map(|it| it.disk.member).collect()
+fn collect_members(members: &[OldMember<'_>]) -> MemberSet {
+    members.iter().map(|member| member.disk.member).collect()
 }
 
 /// Counts the members whose database is complete, and has answered every call so far.
-pub(super) fn count_readable_members(members: &[OldMember<'_>]) -> usize {
+pub(super) fn count_complete_databases(members: &[OldMember<'_>]) -> usize {
     let readable = members.iter().filter(|member| member.has_all_records());
-    readable.map(|it| it.disk.member).collect::<MemberSet>().len()
+    readable.map(|member| member.disk.member).collect::<MemberSet>().len()
 }
 
 /// Returns one page of `scope` from each of 8 serving members of `set`.
@@ -250,19 +174,8 @@ fn merge_scans(scans: &[DiskScan]) -> (BTreeSet<ObjectKey>, Option<String>) {
     (names.iter().filter_map(parse_key).collect(), end)
 }
 
-async fn read_bucket(
-    members: &[OldMember<'_>],
-    name: &str,
-) -> Result<Option<BucketInfo>, StoreError> {
-    let (records, copies) = futures::try_join!(
-        read_records::<BucketRecord>(members, vec![RegisterId::for_bucket(name)]),
-        read_records::<BucketCopy>(members, vec![BucketCopy::get_register_id(name)]),
-    )?;
-    Ok(records[0].get_bucket().or(copies[0].get_record().get_bucket()).cloned())
-}
-
 /// Returns the value with the highest ballot for each of `ids`. `members` have one generation.
-pub(super) async fn read_records<R: RegisterRecord>(
+async fn read_records<R: RegisterRecord>(
     members: &[OldMember<'_>],
     ids: Vec<RegisterId>,
 ) -> Result<Vec<R>, StoreError> {
@@ -274,28 +187,35 @@ pub(super) async fn read_records<R: RegisterRecord>(
     merged.iter().map(|state| decode_record(&state.accepted.value.payload)).collect()
 }
 
-/// Returns the records that have an index key with `prefix` on any of `members`.
-async fn read_indexed_records<R: RegisterRecord>(
+pub(super) async fn read_record<R: RegisterRecord>(
     members: &[OldMember<'_>],
-    prefix: Bytes,
-) -> Result<Vec<R>, StoreError> {
-    let scans =
-        try_join_all(members.iter().map(|member| member.scan_index(prefix.clone()))).await?;
-    let ids: BTreeSet<_> = scans.iter().flatten().map(|row| row.register).collect();
-    read_records(members, Vec::from_iter(ids)).await
+    id: RegisterId,
+) -> Result<R, StoreError> {
+    Ok(read_records(members, vec![id]).await?.remove(0))
 }
 
-pub(super) async fn read_versions(
+/// Returns the record of `key` on `members`, and its versions from the current one to the oldest.
+pub(super) async fn read_key(
     members: &[OldMember<'_>],
-    record: &KeyRecord,
-) -> Result<Vec<Version>, StoreError> {
-    let mut versions = Vec::from_iter(record.find_version(None, &ArchiveView::default())?);
-    versions.extend(record.get_updates().iter().filter_map(|update| update.version.clone()));
+    key: &ObjectKey,
+) -> Result<(KeyRecord, Vec<RetiredVersion>), StoreError> {
+    let record: KeyRecord = read_record(members, RegisterId::for_key(key)).await?;
+    let current = record.find_version(None, &ArchiveView::default())?;
+    let mut noncurrent =
+        Vec::from_iter(record.get_updates().iter().filter_map(|update| update.version.clone()));
+    noncurrent.retain(|version| Some(&version.label) != record.get_current_label());
     if record.get_eviction_count() > 0 {
-        let prefix = format_version_key(record.get_key(), "");
-        let archived = read_indexed_records(members, prefix).await?;
+        let prefix = format_version_key(key, "");
+        let scans =
+            try_join_all(members.iter().map(|member| member.scan_index(prefix.clone()))).await?;
+        let ids: BTreeSet<_> = scans.iter().flatten().map(|row| row.register).collect();
+        let archived = read_records(members, Vec::from_iter(ids)).await?;
         let archived = archived.into_iter().filter_map(VersionRecord::into_version);
-        versions.extend(archived.filter(|it| record.find_held_id(it.label.upload).is_none()));
+        noncurrent
+            .extend(archived.filter(|version| record.find_held_id(version.label.upload).is_none()));
     }
-    Ok(versions)
+    noncurrent.sort_by_key(|version| Reverse(version.label.get_unique_id()));
+    let versions = current.into_iter().chain(noncurrent);
+    let versions = versions.map(|version| RetiredVersion::new(version, &record)).collect();
+    Ok((record, versions))
 }

@@ -1,15 +1,20 @@
 //! `barrow admin salvage`. No call keeps any state, so the command can be interrupted and repeated.
+//!
+//! It gives the lost versions of the cluster their files back, which the upload id and the hash of
+//! the manifest identify. It never adds, removes or changes a version of a key, so it need not know
+//! how current the old disks are, or which cluster they are from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use barrow_admission::Admission;
+use barrow_gateway::LocatedKey;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ReadFormatState};
-use barrow_protocol::records::VersionPresence;
-use barrow_set_client::{CallError, SetClient};
+use barrow_protocol::messages::{FindDisksOfAnyCluster, OldDisk, ReadFormatState};
+use barrow_protocol::records::Version;
+use barrow_set_client::SetClient;
 use barrow_types::{
-    Incarnation, Limit, MemberSet, NodeId, ObjectData, ObjectKey, RegisterId, SET_SIZE,
-    SetGeneration, SetId, UploadRef, mark_rare_branch,
+    Incarnation, Limit, MemberSet, ObjectData, ObjectInfo, ObjectKey, SET_SIZE, SetId, UploadRef,
 };
 use futures::StreamExt;
 use futures::future::join_all;
@@ -17,11 +22,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::RetirementError;
+use super::export::Export;
 use super::files::{FileSearch, ObjectFiles};
 use super::old_files::OldFiles;
 use super::old_member::{OldMember, describe_location};
-use super::old_set::{OldSet, OldVersion};
-use super::records::RecordSources;
+use super::old_set::OldSet;
+use super::search::SearchResult;
 use crate::administration::Administration;
 
 /// [`Administration::salvage_key`] starts no further part after this long.
@@ -30,20 +36,18 @@ const STEP_DURATION: Limit<Duration> = Limit::new(Duration::from_secs(10), Durat
 /// The old disks of one set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SalvageSource {
+    /// The cluster need not have this set, if the disks are from another one.
     pub set: SetId,
     pub disks: Vec<OldDisk>,
     /// Where each of `disks` is, such as `store7:/mnt/old`.
     pub locations: Vec<String>,
     /// Those of the set's current members. A disk with one is that member, or a copy of it.
-    #[serde(default)]
     pub live_incarnations: Vec<Incarnation>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SalvageSources {
     pub sources: Vec<SalvageSource>,
-    /// The buckets, settings and revocations that only the old disks have, in words.
-    pub missing_records: BTreeSet<String>,
     /// The nodes and disks that could not be searched.
     pub failures: Vec<String>,
 }
@@ -51,32 +55,30 @@ pub struct SalvageSources {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SalvageState {
+    /// Its key has the version, and the old disks have the files that it lacks.
     Restorable,
     /// The cluster has the version and its data.
     Restored,
-    /// A later write or deletion takes precedence.
-    Superseded,
-    /// Fewer than 8 disks have its record or its shards.
+    /// Its key lacks the version, and no export was requested. A client may have deleted it.
+    Absent,
+    /// Its key lacks the version, and the old disks have its data.
+    Exportable,
+    /// The export bucket has a copy of the version, and its index entry.
+    Exported,
+    /// Fewer than 8 disks have its shards.
     TooFewDisks,
-    /// An error has kept it from being restored or examined.
+    /// An error has kept it from being copied or examined.
     Failed,
-    /// No request has deleted it, but the key cannot take it. Or it is outdated, but locked.
-    Uncertain,
-    /// It was deleted or replaced before the loss, and the reset has revived it.
-    Outdated,
-    /// It is outdated, and the cluster does not have it.
-    Removed,
 }
 
-/// One version on the old disks.
+/// One version that is an object. A delete marker has no data to salvage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SalvageEntry {
     #[serde(flatten)]
     pub key: ObjectKey,
     pub version_id: String,
     pub upload_id: String,
-    /// `None` for a delete marker.
-    pub size: Option<u64>,
+    pub size: u64,
     /// The part of `size` that is yet to be copied.
     pub remaining_bytes: u64,
     pub state: SalvageState,
@@ -90,102 +92,57 @@ pub struct SalvageEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SalvagePage {
-    /// Without the versions that are restored already.
+    /// Without the versions that are restored or exported already.
     pub entries: Vec<SalvageEntry>,
     pub next_start: Option<String>,
     /// The disks whose records could not be used.
-    #[serde(default)]
     pub skipped_records: BTreeSet<String>,
     /// Why `entries` may be incomplete.
-    #[serde(default)]
     pub errors: Vec<String>,
 }
 
 impl Administration {
-    /// Searches the disks of all sets that have been reset, and `paths` on every node.
+    /// Searches the configured disks of all sets, and `paths` on every node.
     pub async fn find_salvage_sources(
         &self,
         paths: &[String],
     ) -> Result<SalvageSources, RetirementError> {
         let cluster = &self.cluster;
         cluster.refresh_map().await?;
-        let (mut disks, mut failures) = self.search_positions().await;
-        let positioned_disks = &OldSet::new(cluster, disks.clone());
-        for path in paths {
-            let nodes = cluster.get_map().list_nodes();
-            let volumes = nodes.map(|node| (node, OldVolume::Path(path.clone()))).collect();
-            let (found, path_failures) = self.search_volumes(volumes).await;
-            if found.is_empty() {
-                return Err(RetirementError::NoOldDisk {
-                    path: path.clone(),
-                    failures: path_failures,
-                });
-            }
-            disks.extend(found);
-            failures.extend(path_failures);
+        self.require_export_version().await?;
+        let mut found = self.search_paths(paths, FindDisksOfAnyCluster).await?;
+        for result in
+            join_all(cluster.list_sets().iter().map(|set| self.find_retired_data(set))).await
+        {
+            found.add_result(result);
         }
-        let retirements = cluster.get_retirements();
-        let is_higher = |disk: &&OldDisk| disk.generation > retirements.get_generation(disk.set);
-        if let Some(disk) = disks.iter().filter(|it| it.has_known_generation()).find(is_higher) {
-            let location = describe_location(cluster, disk);
-            return Err(RetirementError::HigherGeneration { location, set: disk.set.0 });
+        let mut sources = Vec::new();
+        for disks in found.disks.chunk_by(|a, b| a.set == b.set) {
+            let set = disks[0].set;
+            let live_incarnations = match cluster.find_set(set) {
+                Some(set) => list_incarnations(&set).await,
+                None => Vec::new(),
+            };
+            let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
+            sources.push(SalvageSource {
+                set,
+                disks: disks.to_vec(),
+                locations,
+                live_incarnations,
+            });
         }
-        // Nodes that share a machine find the same directory.
-        disks.sort();
-        disks.dedup_by(|a, b| OldDisk { node: b.node, ..a.clone() } == *b);
-
-        let (mut sources, mut missing_records) = (Vec::new(), BTreeSet::new());
-        for set in cluster.list_sets() {
-            let disks: Vec<_> = disks.iter().filter(|disk| disk.set == set.id).cloned().collect();
-            if !disks.is_empty() {
-                let live_incarnations = list_incarnations(&set).await;
-                let locations = disks.iter().map(|disk| describe_location(cluster, disk)).collect();
-                let source = SalvageSource { set: set.id, disks, locations, live_incarnations };
-                let (_, old_set) = &self.open_source(&source).await?;
-                let records = RecordSources::open(old_set, positioned_disks).await?;
-                missing_records.extend(self.gateway.describe_missing_records(&records).await?);
-                sources.push(source);
-            }
-        }
-        Ok(SalvageSources { sources, missing_records, failures })
+        Ok(SalvageSources { sources, failures: found.failures })
     }
 
-    /// Searches the configured disks of all sets that have been reset. Also returns the failures.
-    async fn search_positions(&self) -> (Vec<OldDisk>, Vec<String>) {
-        let cluster = &self.cluster;
-        let sets = cluster
-            .get_retirements()
-            .iter()
-            .filter_map(|(id, _)| cluster.find_set(id))
-            .collect::<Vec<_>>();
-        let positions = sets.iter().flat_map(|set| set.disks);
-        let volumes = positions.map(|disk| (disk.node, OldVolume::Position(disk.index))).collect();
-        let (mut disks, failures) = self.search_volumes(volumes).await;
-        // A node that has yet to learn of a reset still reports its disk as a member.
-        disks.retain(|disk| {
-            !disk.directory.is_empty()
-                || !disk.has_known_generation()
-                || disk.generation < cluster.get_retirements().get_generation(disk.set)
-        });
-        (disks, failures)
-    }
-
-    async fn search_volumes(
-        &self,
-        volumes: Vec<(NodeId, OldVolume)>,
-    ) -> (Vec<OldDisk>, Vec<String>) {
-        let search_volume = |(node, volume)| async move {
-            let reply = self.cluster.call_node(node, &FindOldDisks(volume)).await;
-            (node, reply.and_then(|result| result.map_err(CallError::from)))
-        };
-        let (map, mut disks, mut failures) = (self.cluster.get_map(), Vec::new(), Vec::new());
-        for (node, reply) in join_all(volumes.into_iter().map(search_volume)).await {
-            match reply {
-                Ok(found) => disks.extend(found),
-                Err(error) => failures.push(format!("{}: {error}", map.get_node(node).name)),
-            }
+    async fn find_retired_data(&self, set: &SetClient) -> SearchResult {
+        let mut result = self.search_positions(set).await;
+        // The members of an overlooked set have the files of its contested keys.
+        if !self.cluster.get_retirements().is_overlooked(set.id) {
+            result
+                .disks
+                .retain(|disk| !disk.directory.is_empty() || disk.generation != set.generation);
         }
-        (disks, failures)
+        result
     }
 
     /// Lists what a salvage would do, from `bucket/key` = `start` on. It changes nothing.
@@ -193,250 +150,222 @@ impl Administration {
         &self,
         source: &SalvageSource,
         start: &str,
+        exports: bool,
     ) -> Result<SalvagePage, RetirementError> {
-        let (set, old_set) = &self.open_source(source).await?;
-        let (keys, next_start) = old_set.list_keys(start, Some(set)).await?;
+        let salvage = &Salvage::open(self, source, exports).await?;
+        let Salvage { old_set, live_set, .. } = salvage;
+        let (keys, next_start) = old_set.list_keys(start, live_set.as_ref()).await?;
         let (mut entries, mut errors) = (Vec::new(), Vec::new());
-        let results = join_all(keys.iter().map(|key| self.salvage_versions(old_set, key, None)));
+        let results = join_all(keys.iter().map(|key| salvage.process_key(key, None)));
         for (result, key) in results.await.into_iter().zip(&keys) {
             match result {
                 Ok(key_entries) => entries.extend(key_entries),
                 Err(error) => errors.push(format!("{key}: {error}")),
             }
         }
-        entries
-            .retain(|entry| !matches!(entry.state, SalvageState::Restored | SalvageState::Removed));
-        if old_set.may_omit_keys(set) {
-            errors.push(describe_incomplete_records(set.id));
+        entries.retain(|entry| {
+            !matches!(entry.state, SalvageState::Restored | SalvageState::Exported)
+        });
+        if salvage.may_omit_keys() {
+            errors.push(describe_incomplete_records(source.set));
         }
         let skipped_records = old_set.describe_skipped_records();
         Ok(SalvagePage { entries, next_start, skipped_records, errors })
     }
 
-    /// Restores the buckets, revoked keys and deletions that no surviving disk knew. Call it for
-    /// every source before any key is salvaged. Returns a message if I/O errors may have hidden some.
-    pub async fn salvage_records(
-        &self,
-        source: &SalvageSource,
-    ) -> Result<Option<String>, RetirementError> {
-        let (set, old_set) = &self.open_source(source).await?;
-        old_set.restore_change_logs(&self.gateway).await?;
-        let positioned_disks = &OldSet::new(&self.cluster, self.search_positions().await.0);
-        self.gateway
-            .salvage_records(&RecordSources::open(old_set, positioned_disks).await?)
-            .await?;
-        Ok(find_read_error(old_set, set))
-    }
-
-    /// Restores the versions of `key` for a limited time. Repeat it while any is still restorable.
+    /// Copies the versions of `key` for a limited time. Repeat it while any is still restorable or
+    /// exportable. The uploads of an export take permits of `admission`.
     pub async fn salvage_key(
         &self,
         source: &SalvageSource,
         key: &ObjectKey,
+        exports: bool,
+        admission: &Admission,
     ) -> Result<Vec<SalvageEntry>, RetirementError> {
-        let (set, old_set) = self.open_source(source).await?;
-        let step = &mut Step { set, deadline: None };
-        let mut entries = self.salvage_versions(&old_set, key, Some(step)).await?;
-        if let Some(reason) = find_read_error(&old_set, &step.set) {
+        let salvage = Salvage::open(self, source, exports).await?;
+        let mut entries =
+            salvage.process_key(key, Some(&mut Step { admission, deadline: None })).await?;
+        // Every call opens the databases again, so an I/O error can begin after the keys were listed.
+        if salvage.may_omit_keys() && salvage.old_set.members.iter().any(OldMember::has_io_error) {
+            let reason = describe_incomplete_records(source.set);
             if entries.is_empty() {
                 return Err(StoreError::UnreadableRecord { reason }.into());
             }
-            entries.iter_mut().for_each(|it| _ = it.error.get_or_insert_with(|| reason.clone()));
+            entries
+                .iter_mut()
+                .for_each(|entry| _ = entry.error.get_or_insert_with(|| reason.clone()));
         }
         Ok(entries)
     }
+}
 
-    /// Without a `step`, it only determines the states. An error fails only its own version.
-    async fn salvage_versions(
-        &self,
-        old_set: &OldSet<'_>,
-        key: &ObjectKey,
-        mut step: Option<&mut Step>,
-    ) -> Result<Vec<SalvageEntry>, StoreError> {
-        let mut entries = Vec::new();
-        for old in self.list_candidates(old_set, key).await? {
-            let (label, object) = (old.retired.version.label, old.retired.version.object.as_ref());
-            let deadline = step.as_ref().and_then(|step| step.deadline);
-            let mut skips_slow_disks = true;
-            let (result, old_files) = loop {
-                let old_files = open_files(old_set, &old, skips_slow_disks);
-                let result = match old.is_outdated {
-                    true => {
-                        self.remove_outdated_version(&old, step.is_some()).await.map(|it| (it, 0))
-                    }
-                    false => self.salvage_version(&old_files, &old, step.as_deref_mut()).await,
-                };
-                if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
-                    // A version that fails in every call must leave the others their time.
-                    step.deadline = deadline;
-                }
-                if result.is_ok() || !old_files.has_skipped_slow_disk() {
-                    break (result, old_files);
-                }
-                skips_slow_disks = false;
-            };
-            let (state, remaining_bytes) = result.clone().unwrap_or((SalvageState::Failed, 0));
-            entries.push(SalvageEntry {
-                key: key.clone(),
-                version_id: label.get_version_id().to_string(),
-                upload_id: label.upload.to_string(),
-                size: object.map(|object| object.size),
-                remaining_bytes,
-                state,
-                error: result.err().map(|error| error.to_string()),
-                skipped_files: old_files.get_skipped_files(),
-            });
-        }
-        Ok(entries)
+/// The permission of one call to copy data.
+pub(super) struct Step<'a> {
+    pub admission: &'a Admission,
+    /// Starts with the first copy, so that every call makes progress.
+    deadline: Option<Instant>,
+}
+
+impl Step<'_> {
+    /// Returns the time after which no further part may be started.
+    pub fn begin_copy(&mut self) -> Instant {
+        *self.deadline.get_or_insert(Instant::now() + STEP_DURATION.get())
     }
 
-    /// Returns the versions of `key` whose records or shards are on the old disks. A disk can have a
-    /// shard without the record, which the cluster then supplies.
-    async fn list_candidates(
-        &self,
-        old_set: &OldSet<'_>,
-        key: &ObjectKey,
-    ) -> Result<Vec<OldVersion>, StoreError> {
-        let mut versions = old_set.list_versions(key).await?;
-        let retirements = self.cluster.get_retirements();
-        let home = self.gateway.get_home_set(RegisterId::for_key(key));
-        old_set.add_outdated_versions(&retirements, key, &home, &mut versions).await?;
-        self.add_deleted_versions(old_set, key, &home, &mut versions).await?;
-        let known_ids = versions.iter().map(|it| it.retired.version.label.upload).collect();
-        for retired in self.gateway.list_other_versions(key, &known_ids).await? {
-            let version = OldVersion {
-                retired,
-                is_from_quorum: false,
-                is_outdated: false,
-                is_disputed: false,
-            };
-            if open_files(old_set, &version, true).has_shards().await {
-                versions.push(version);
-            }
-        }
-        Ok(versions)
+    fn has_time(&self) -> bool {
+        self.deadline.is_none_or(|deadline| Instant::now() < deadline)
     }
+}
 
-    /// Returns the state of the version, and the bytes that remain to be copied.
-    pub(super) async fn salvage_version(
-        &self,
-        old_files: &OldFiles<'_>,
-        OldVersion { retired, is_from_quorum, is_disputed, .. }: &OldVersion,
-        step: Option<&mut Step>,
-    ) -> Result<(SalvageState, u64), StoreError> {
-        let object = retired.version.object.as_ref();
-        let size = object.map(|object| object.size);
-        let step =
-            step.filter(|step| step.deadline.is_none_or(|deadline| Instant::now() < deadline));
-        let (mut owner, mut presence) = self.gateway.check_presence(retired).await?;
-        match presence {
-            // 8 old disks of the live generation may be from before a reset by 0.2.0. Without a log,
-            // a version that this has dropped looks like a deleted one.
-            VersionPresence::Superseded
-                if *is_from_quorum
-                    && owner.set.generation == SetGeneration::FIRST
-                    && (retired.is_versioning_enabled || !retired.version.label.is_null)
-                    && !self.gateway.locate_key(&retired.key).await?.1.has_logged_deletion() =>
-            {
-                presence = VersionPresence::Uncertain
-            }
-            _ if *is_from_quorum => {}
-            VersionPresence::Missing if *is_disputed => presence = VersionPresence::Uncertain,
-            VersionPresence::Missing => return Ok((SalvageState::TooFewDisks, 0)),
-            VersionPresence::LockMissing => presence = VersionPresence::Present,
-            _ => {}
-        }
-        let is_missing =
-            matches!(presence, VersionPresence::Missing | VersionPresence::LockMissing);
-        // The version stays restorable even if no byte remains to be copied.
-        let min_remaining_bytes = (is_missing && step.is_none()).then_some(0);
-        if let Some(step) = step.as_deref().filter(|_| is_missing) {
-            self.gateway.reclaim_key(&retired.key, &step.set).await?;
-            (owner, presence) = self.gateway.restore_version(retired).await?;
-        }
-        let manifest = match (presence, object.map(|object| &object.data)) {
-            (VersionPresence::Superseded, _) => {
-                mark_rare_branch!("salvage skips a version that a client has superseded");
-                return Ok((SalvageState::Superseded, 0));
-            }
-            (VersionPresence::Uncertain, _) => return Ok((SalvageState::Uncertain, 0)),
-            (_, Some(&ObjectData::Sharded { manifest, .. })) => manifest,
-            _ if min_remaining_bytes.is_some() => {
-                return Ok((SalvageState::Restorable, size.unwrap_or(0)));
-            }
-            _ => return Ok((SalvageState::Restored, 0)),
-        };
-        let remaining_bytes =
-            match (ObjectFiles::find_files(old_files, &owner.set, manifest).await?, step) {
-                (FileSearch::TooFewShards, _) => return Ok((SalvageState::TooFewDisks, 0)),
-                (FileSearch::Complete, _) => min_remaining_bytes,
-                (FileSearch::Recoverable(_), None) => size,
-                (FileSearch::Recoverable(files), Some(step)) => {
-                    files
-                        .copy_files(
-                            *step.deadline.get_or_insert(Instant::now() + STEP_DURATION.get()),
-                        )
-                        .await?
-                }
-            };
-        Ok(remaining_bytes.map_or((SalvageState::Restored, 0), |it| (SalvageState::Restorable, it)))
-    }
+/// The state of a version, and the bytes that remain to be copied.
+pub(super) type Progress = (SalvageState, u64);
 
+/// One call on the old disks of one set.
+struct Salvage<'a> {
+    administration: &'a Administration,
+    old_set: OldSet<'a>,
+    /// The set of this cluster that has the same number.
+    live_set: Option<SetClient>,
+    exports: bool,
+}
+
+impl<'a> Salvage<'a> {
     /// `source` comes from a client, so its ids may be invalid.
-    async fn open_source(
-        &self,
+    async fn open(
+        administration: &'a Administration,
         source: &SalvageSource,
-    ) -> Result<(SetClient, OldSet<'_>), RetirementError> {
-        let set = self.cluster.fetch_set(source.set).await?;
-        let set = set.ok_or(RetirementError::UnknownSet { set: source.set.0 })?;
-        let node_count = self.cluster.get_largest_map().list_nodes().len();
+        exports: bool,
+    ) -> Result<Self, RetirementError> {
+        let cluster = &administration.cluster;
+        administration.require_export_version().await?;
+        let live_set = cluster.fetch_set(source.set).await?;
+        let node_count = cluster.get_largest_map().list_nodes().len();
         let is_valid = |disk: &OldDisk| {
-            disk.set == set.id && disk.member < SET_SIZE && (disk.node.0 as usize) < node_count
+            disk.set == source.set && disk.member < SET_SIZE && (disk.node.0 as usize) < node_count
         };
         if let Some(disk) = source.disks.iter().find(|disk| !is_valid(disk)) {
             return Err(RetirementError::InvalidOldDisk(Box::new(disk.clone())));
         }
-        let old_set = OldSet::new(&self.cluster, source.disks.clone());
+        let old_set = OldSet::new(cluster, source.disks.clone());
         for member @ OldMember { disk, .. } in &old_set.members {
             // Its database may change while it is read, and the set has its records.
             if disk.directory.is_empty()
-                && disk.generation == set.generation
+                && live_set.as_ref().is_some_and(|set| set.generation == disk.generation)
                 && source.live_incarnations.contains(&disk.incarnation)
             {
                 member.skip_database("it is a current member of its set, or a copy of one");
             }
         }
-        Ok((set, old_set))
+        Ok(Self { administration, old_set, live_set, exports })
+    }
+
+    fn may_omit_keys(&self) -> bool {
+        self.old_set.may_omit_keys(self.live_set.as_ref().map(|set| set.generation))
+    }
+
+    /// Returns the objects that `key` has in the cluster or on the old disks, the newest first.
+    /// Without a `step`, it only determines their states. An error fails only its own version.
+    async fn process_key(
+        &self,
+        key: &ObjectKey,
+        mut step: Option<&mut Step<'_>>,
+    ) -> Result<Vec<SalvageEntry>, StoreError> {
+        let gateway = &self.administration.gateway;
+        let mut old_versions = self.old_set.list_versions(key).await?;
+        if let Some(set) = &self.live_set
+            && self.administration.cluster.get_retirements().is_overlooked(set.id)
+        {
+            old_versions.extend(gateway.list_contested_versions(key, set).await?);
+        }
+        let (owner, record) = gateway.locate_key(key).await?;
+        let absent = old_versions.into_iter().map(|retired| (retired.version, None));
+        let live = gateway.list_key_versions(&owner, &record).await?;
+        let live = live.into_iter().map(|version| (version, Some(&owner)));
+        // A live version takes the place of its old record.
+        let versions = BTreeMap::from_iter(
+            absent.chain(live).map(|entry| (entry.0.label.get_unique_id(), entry)),
+        );
+        let mut entries = Vec::new();
+        for (version, owner) in versions.into_values().rev() {
+            let Some(object) = &version.object else { continue };
+            let step = step.as_deref_mut().filter(|step| step.has_time());
+            entries.push(self.process_version(key, &version, object, owner, step).await);
+        }
+        Ok(entries)
+    }
+
+    /// `owner` is `None` if the key lacks `version`.
+    async fn process_version(
+        &self,
+        key: &ObjectKey,
+        version: &Version,
+        object: &ObjectInfo,
+        owner: Option<&LocatedKey>,
+        mut step: Option<&mut Step<'_>>,
+    ) -> SalvageEntry {
+        let deadline = step.as_ref().and_then(|step| step.deadline);
+        let mut skips_slow_disks = true;
+        let (result, old_files) = loop {
+            let upload = UploadRef::new(key, object.upload_id);
+            let old_files = OldFiles::new(&self.old_set, upload, skips_slow_disks);
+            let result = match owner {
+                Some(owner) => {
+                    refill_object(&old_files, &owner.set, object, step.as_deref_mut()).await
+                }
+                None => {
+                    let export = Export::new(&self.administration.gateway, key, version, object);
+                    export.advance_copy(&old_files, self.exports, step.as_deref_mut()).await
+                }
+            };
+            if let Some(step) = step.as_deref_mut().filter(|_| result.is_err()) {
+                // A version that fails in every call must leave the others their time.
+                step.deadline = deadline;
+            }
+            if result.is_ok() || !old_files.has_skipped_slow_disk() {
+                break (result, old_files);
+            }
+            skips_slow_disks = false;
+        };
+        let (state, remaining_bytes) = result.clone().unwrap_or((SalvageState::Failed, 0));
+        SalvageEntry {
+            key: key.clone(),
+            version_id: version.label.get_version_id().to_string(),
+            upload_id: object.upload_id.to_string(),
+            size: object.size,
+            remaining_bytes,
+            state,
+            error: result.err().map(|error| error.to_string()),
+            skipped_files: old_files.get_skipped_files(),
+        }
     }
 }
 
-/// One call of [`Administration::salvage_key`].
-pub(super) struct Step {
-    /// The successor of the old disks' set.
-    pub set: SetClient,
-    /// Starts with the first copy, so that every call makes progress.
-    pub deadline: Option<Instant>,
+/// Gives `object`, which `set` has, the files that it lacks.
+async fn refill_object(
+    old_files: &OldFiles<'_>,
+    set: &SetClient,
+    object: &ObjectInfo,
+    step: Option<&mut Step<'_>>,
+) -> Result<Progress, StoreError> {
+    let ObjectData::Sharded { manifest, .. } = object.data else {
+        return Ok((SalvageState::Restored, 0));
+    };
+    let remaining_bytes = match (ObjectFiles::find_files(old_files, set, manifest).await?, step) {
+        (FileSearch::Complete, _) => None,
+        // A client may have deleted the version meanwhile, and its files with it.
+        (FileSearch::TooFewShards, _) if set.read_version(old_files.upload).await?.is_none() => {
+            return Ok((SalvageState::Absent, 0));
+        }
+        (FileSearch::TooFewShards, _) => return Ok((SalvageState::TooFewDisks, 0)),
+        (FileSearch::Recoverable(_), None) => Some(object.size),
+        (FileSearch::Recoverable(files), Some(step)) => files.copy_files(step.begin_copy()).await?,
+    };
+    Ok(remaining_bytes
+        .map_or((SalvageState::Restored, 0), |bytes| (SalvageState::Restorable, bytes)))
 }
 
 fn describe_incomplete_records(SetId(set): SetId) -> String {
     format!("too few old disks of set {set} have readable records, so the list may lack keys")
-}
-
-/// Every call opens its own `old_set`, so an I/O error can begin after the keys were listed.
-fn find_read_error(old_set: &OldSet<'_>, live_set: &SetClient) -> Option<String> {
-    (old_set.may_omit_keys(live_set) && !old_set.list_unreadable_members().is_empty())
-        .then(|| describe_incomplete_records(live_set.id))
-}
-
-fn open_files<'a>(
-    old_set: &'a OldSet<'a>,
-    OldVersion { retired, .. }: &OldVersion,
-    skips_slow_disks: bool,
-) -> OldFiles<'a> {
-    let mut files =
-        OldFiles::new(old_set, UploadRef::new(&retired.key, retired.version.label.upload));
-    files.skips_slow_disks = skips_slow_disks;
-    files
 }
 
 async fn list_incarnations(set: &SetClient) -> Vec<Incarnation> {

@@ -22,7 +22,8 @@ pub(super) async fn has_space_for_keys(set: &SetClient) -> bool {
 
 async fn find_members(set: &SetClient, is_selected: fn(&DiskReport) -> bool) -> MemberSet {
     let replies: Vec<_> = set.call_members(MemberSet::ALL, &ReadFormatState).collect().await;
-    let selected =
-        replies.into_iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| is_selected(&it.report)));
+    let selected = replies
+        .into_iter()
+        .filter(|(_, reply)| reply.as_ref().is_ok_and(|reply| is_selected(&reply.report)));
     selected.map(|(member, _)| member).collect()
 }

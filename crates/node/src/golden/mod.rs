@@ -18,10 +18,9 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
     BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2, CLOCK_REGISTER,
-    ChangePage, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields, KeyRecord,
-    KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER,
-    REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord,
-    encode_record,
+    ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields, KeyRecord, KeyRecordV2,
+    KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
+    RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
@@ -142,7 +141,6 @@ fn formats_match_the_golden_file() {
     digests.add_register::<BucketRecord>();
     digests.add_earlier_register::<BucketCopyV1>();
     digests.add_earlier_register::<BucketRecordV2>();
-    digests.add_register::<ChangePage>();
     digests.add_register::<ClockRecord>();
     digests.add_register::<ExpansionRecord>();
     digests.add_register::<ExpiryRecord>();
@@ -163,7 +161,6 @@ fn formats_match_the_golden_file() {
 
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
-    digests.add_register_id("change page", |(key, index)| RegisterId::for_change_page(key, *index));
     digests.add_register_id("clock", |()| CLOCK_REGISTER);
     digests.add_register_id("expansion", |&number| ExpansionRecord::get_register_id(number));
     digests.add_register_id("expiries", |()| EXPIRY_REGISTER);

@@ -55,6 +55,15 @@ impl NodeCall for FindOldDisks {
     type Reply = DiskResult<Vec<OldDisk>>;
 }
 
+/// Like [`FindOldDisks`], but a disk may also be from another cluster. Its `set` is then a set of that.
+#[derive(Serialize, Deserialize)]
+pub struct FindDisksOfAnyCluster(pub OldVolume);
+
+impl NodeCall for FindDisksOfAnyCluster {
+    const METHOD: &str = "salvage.find_disks_of_any_cluster";
+    type Reply = DiskResult<Vec<OldDisk>>;
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct ScanOldIndex {
     pub disk: OldDisk,

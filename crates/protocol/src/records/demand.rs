@@ -35,9 +35,9 @@ pub enum SpaceDemand {
 impl SpaceDemand {
     pub fn from_key_change(previous: &KeyRecord, record: &KeyRecord) -> Self {
         if record.get_uploads().iter().any(|upload| previous.find_upload(upload.id).is_none()) {
-            // A salvage links the shards of the survivors, so it can proceed on a full set.
-            let is_salvage = record.get_restoration_count() > previous.get_restoration_count();
-            return if is_salvage { Self::Optional } else { Self::NewData };
+            // The upload of an import gets no shards, so it can proceed on a full set.
+            let is_import = record.get_restoration_count() > previous.get_restoration_count();
+            return if is_import { Self::Optional } else { Self::NewData };
         }
         match (previous.get_object(), record.get_object()) {
             (Some(old), Some(new)) if new.upload_id == old.upload_id => {

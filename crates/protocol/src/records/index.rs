@@ -4,12 +4,12 @@
 //! |---|---|
 //! | `b` bucket | [`BucketSummary`] |
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
-//! | `d` bucket `/` key | None. The key has logged a deletion since the reset of a set |
-//! | `e` index `/` bucket `/` key | None. The set has that page of the key's log |
 //! | `r` bucket | [`BucketSummary`] of the set's copy |
 //! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
+//!
+//! Disks may still have keys that start with `d` or `e`, which releases up to 0.4.0 wrote.
 
 use barrow_consensus::IndexEntry;
 use barrow_types::encoding::Versioned;
@@ -30,7 +30,6 @@ use super::version::VersionLabel;
 pub const BUCKET_SCOPE: &str = "b";
 pub const BUCKET_COPY_SCOPE: &str = "r";
 pub const CHANGED_BUCKET_SCOPE: &str = "s";
-pub const CHANGE_LOG_SCOPE: &str = "d";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
 pub const ALL_UPLOADS_SCOPE: &str = "u";
 
@@ -97,11 +96,6 @@ impl RegisterRecord for KeyRecord {
             entries.push(create_entry(format_upload_scope(bucket) + key, &uploads));
         }
         entries.extend(self.list_update_entries());
-        // Every write without versioning logs a deletion, but a reset finds that log with its object.
-        if self.has_logged_deletion() && self.get_current_label().is_none_or(|it| !it.is_null) {
-            let key = format!("{CHANGE_LOG_SCOPE}{}", self.get_key()).into();
-            entries.push(IndexEntry { key, summary: Bytes::new() });
-        }
         entries
     }
 

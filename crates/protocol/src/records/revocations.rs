@@ -18,22 +18,16 @@ pub struct RevocationRecord {
     pub gaps: BTreeMap<SetGeneration, RecordGap>,
 }
 
-/// A reset of every set whose survivors may have missed revocations and changes of buckets.
+/// A reset by release 0.4.0 whose survivors may have missed revocations and changes of buckets. No
+/// later release opens one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecordGap {
     /// The generations of each set whose disks have the missing changes. The end is its successor.
     pub generations: BTreeMap<SetId, Range<SetGeneration>>,
     /// The keys that have signed the reset. All others are *suspended* while the gap is open.
     pub trusted_key_ids: BTreeSet<String>,
-    /// Whether a salvage has supplied the changes, or the operator has confirmed the records.
+    /// Whether the operator has accepted the records as they are.
     pub is_closed: bool,
-}
-
-impl RecordGap {
-    /// Returns the generation that the reset gave `set`.
-    pub fn find_successor(&self, set: SetId) -> Option<SetGeneration> {
-        self.generations.get(&set).map(|range| range.end)
-    }
 }
 
 impl RevocationRecord {
@@ -50,18 +44,14 @@ impl RevocationRecord {
         }
     }
 
-    /// Returns the latest first.
-    pub fn list_open_gaps(&self) -> impl Iterator<Item = (SetGeneration, &RecordGap)> {
-        self.gaps.iter().rev().filter(|(_, gap)| !gap.is_closed).map(|(&id, gap)| (id, gap))
-    }
-
     pub fn has_open_gap(&self) -> bool {
-        self.list_open_gaps().next().is_some()
+        self.gaps.values().any(|gap| !gap.is_closed)
     }
 
     /// Returns whether `key_id` may have been revoked in an open gap.
     pub fn is_key_suspended(&self, key_id: &str) -> bool {
-        self.list_open_gaps().next().is_some_and(|(_, gap)| !gap.trusted_key_ids.contains(key_id))
+        let latest_open_gap = self.gaps.values().rfind(|gap| !gap.is_closed);
+        latest_open_gap.is_some_and(|gap| !gap.trusted_key_ids.contains(key_id))
     }
 }
 

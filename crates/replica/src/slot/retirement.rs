@@ -53,7 +53,7 @@ impl<O: Opening> DiskSlot<O> {
             let reason = "another reset has taken the disk's lock, or its node has restarted";
             return Err(DiskError::InvalidArgument(reason.into()));
         }
-        let retirement = Retirements::from_successor(self.set_id, generation, false);
+        let retirement = self.cluster.get_retirements().begin_successor(self.set_id, generation);
         self.cluster.adopt_retirements(&retirement);
         let contents = self.get_io().inspect_volume().await?;
         let is_labelled = matches!(contents, VolumeContents::Labelled(_));

@@ -3,13 +3,12 @@
 //! A [`SetClient`] never changes its generation, so no operation spans two. All calls of a retired
 //! client fail. Requests get that client until the successor is active.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use barrow_config::StoreConfig;
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::ExchangeRetirements;
-use barrow_types::{NodeId, Retirements, SetGeneration, SetId, Successor};
+use barrow_types::{NodeId, Retirements, SetGeneration, SetId};
 use tokio::sync::watch;
 
 use super::growth::View;
@@ -20,13 +19,6 @@ use crate::error::CallError;
 impl Cluster {
     pub fn get_retirements(&self) -> Retirements {
         self.retirements.borrow().clone()
-    }
-
-    /// Returns the retirements that apply to this node's requests. An added set also seems overlooked
-    /// until the node has learned its generation, so other nodes must not adopt these unchecked.
-    pub fn get_local_retirements(&self) -> Retirements {
-        let set_count = self.view.read().sets.len();
-        self.get_retirements().with_overlooked_sets(set_count)
     }
 
     pub fn subscribe_to_retirements(&self) -> watch::Receiver<Retirements> {
@@ -82,8 +74,8 @@ impl Cluster {
         std::cmp::max_by_key(self.get_map(), self.map.clone(), |map| map.epoch)
     }
 
-    /// Returns a separate view for a reset, in which the successors that are pending now are active.
-    pub fn create_reset_view(&self) -> Self {
+    /// Returns a separate view for a reset, in which the `activated` successors serve already.
+    pub fn create_reset_view(&self, activated: &Retirements) -> Self {
         let mut reset_view = Self::new(ClusterOptions {
             node: self.node,
             map: self.map.clone(),
@@ -91,29 +83,18 @@ impl Cluster {
             environment: self.environment.clone(),
             transport: self.nodes.transport.clone(),
         });
-        let view = self.view.read();
-        let set_count = view.sets.len().max(view.configured_sets.len());
-        let activated = self.get_retirements().activate_successors(set_count);
-        *reset_view.view.get_mut() = view.clone();
-        reset_view.adopt_retirements(&activated);
+        *reset_view.view.get_mut() = self.view.read().clone();
+        reset_view.adopt_retirements(activated);
         reset_view.mark_retirements_loaded();
         reset_view
     }
 
     pub(super) fn replace_retired_clients(&self, view: &mut View) {
-        let retirements = self.get_retirements().with_overlooked_sets(view.sets.len());
+        self.retirements.send_if_modified(|known| known.retire_overlooked_sets(view.sets.len()));
+        let retirements = self.get_retirements();
         let pending = retirements.iter().filter(|(_, successor)| !successor.is_active);
         *self.resources.pending_sets.lock() = pending.map(|(id, _)| id).collect();
-        // An overlooked set has outdated keys and buckets until the reset has merged them.
-        let is_merging = retirements.count_required_sets() > 0;
-        let mut successors = BTreeMap::from_iter(retirements.iter());
-        for id in (0..view.sets.len() as u32).map(SetId).filter(|&id| retirements.is_overlooked(id))
-        {
-            successors
-                .entry(id)
-                .or_insert(Successor { generation: SetGeneration::FIRST, is_active: true });
-        }
-        for (id, successor) in successors {
+        for (id, successor) in retirements.iter() {
             let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
             for (map, clients) in lists {
                 let Some(client) = clients.get_mut(id.0 as usize) else { continue };
@@ -122,7 +103,7 @@ impl Cluster {
                     latest.mark_retired();
                     *latest = self.create_set_client(map, id, successor.generation);
                 }
-                if successor.is_active && !is_merging {
+                if successor.is_active {
                     *client = latest.clone();
                 } else if !client.is_retired() {
                     *client = self.create_set_client(map, id, successor.generation);

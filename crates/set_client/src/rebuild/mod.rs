@@ -5,6 +5,7 @@
 //! only if the decoded part has its recorded MD5. Otherwise `diagnosis` finds the wrong shards.
 
 pub(crate) mod claims;
+pub(crate) mod decoded_body;
 pub(crate) mod diagnosis;
 pub(crate) mod locator;
 pub(crate) mod recoder;

@@ -1,4 +1,4 @@
-//! Rebuilds shards from sources outside the set.
+//! Decodes a part from sources outside the set, to rebuild its shards or to copy its bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,9 +15,11 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::LARGE_WINDOW_BYTES;
+use super::decoded_body::DecodedBody;
 use super::diagnosis::{create_undecodable_error, find_difference};
 use super::locator::{list_present, locate_wrong_blocks, select_shards};
 use super::recoder::PartRecoder;
@@ -69,23 +71,59 @@ impl<'a> PartSalvage<'a> {
     /// Decodes the part, checks its MD5, and returns the `targets` that have committed their shard.
     /// Each stripe needs intact blocks of 8 members.
     pub async fn write_shards(&self, targets: MemberSet) -> Result<MemberSet, StoreError> {
-        if let Some(committed) = self.run_pass(targets, None).await? {
-            return Ok(committed);
+        self.repeat_passes(|excluded| self.run_pass(targets, None, excluded)).await
+    }
+
+    /// Decodes the part into a body, and lets `store_body` consume that. The body fails before its
+    /// end unless it has the part's MD5, and `store_body` may then get another one.
+    pub async fn copy_body<F: Future<Output = Result<(), StoreError>>>(
+        &self,
+        store_body: impl Fn(DecodedBody) -> F,
+    ) -> Result<(), StoreError> {
+        let run_pass = |excluded| {
+            let (sender, receiver) = mpsc::channel(1);
+            let storing = store_body(DecodedBody::from_part(&self.whole_part.part, receiver));
+            let decoding = async move {
+                let outcome = self.run_pass(MemberSet::EMPTY, Some(&sender), excluded).await?;
+                if outcome.is_some() {
+                    _ = sender.send(None).await;
+                }
+                Ok(outcome)
+            };
+            async move {
+                match futures::join!(decoding, storing) {
+                    (Ok(Some(_)) | Err(StoreError::Body), stored) => stored.map(Some),
+                    (failure, _) => failure.map(|_| None),
+                }
+            }
+        };
+        self.repeat_passes(run_pass).await
+    }
+
+    /// Calls `run_pass` with the source to exclude, until the result is not `None`.
+    async fn repeat_passes<T, F: Future<Output = Result<Option<T>, StoreError>>>(
+        &self,
+        run_pass: impl Fn(Option<usize>) -> F,
+    ) -> Result<T, StoreError> {
+        if let Some(output) = run_pass(None).await? {
+            return Ok(output);
         }
         // One spare block detects a wrong one without locating it, so each source is excluded in turn.
         for excluded in 0..self.sources.len() {
-            if let Ok(Some(committed)) = self.run_pass(targets, Some(excluded)).await {
-                return Ok(committed);
+            if let Ok(Some(output)) = run_pass(Some(excluded)).await {
+                return Ok(output);
             }
         }
         Err(create_undecodable_error(&self.whole_part.part))
     }
 
-    /// Returns `None`, and commits nothing, if the decoded part does not have its MD5. With an
-    /// `excluded` source, it also omits the blocks that the spare ones show to be wrong.
+    /// Sends the shards to `targets`, and the decoded bytes to `body`. Returns `None`, and commits
+    /// nothing, if the decoded part does not have its MD5. With an `excluded` source, it also omits
+    /// the blocks that the spare ones show to be wrong.
     async fn run_pass(
         &self,
         targets: MemberSet,
+        body: Option<&mpsc::Sender<Option<Bytes>>>,
         excluded: Option<usize>,
     ) -> Result<Option<MemberSet>, StoreError> {
         let (set, Window { upload, part, .. }) = (self.set, &self.whole_part);
@@ -114,6 +152,11 @@ impl<'a> PartSalvage<'a> {
                 }
                 stripe.reconstruct_missing(&mut data_blocks);
                 let segments = recoder.recode_window(&stripe, &data_blocks).await;
+                if let Some(body) = body {
+                    for chunk in stripe.extract_data(&data_blocks) {
+                        body.send(Some(chunk)).await.map_err(|_| StoreError::Body)?;
+                    }
+                }
                 let get_segment = |member| &segments[part.version.get_shard_index(member)];
                 wrong_sources.extend(blocks.iter().filter_map(|(&index, block)| {
                     let segment = get_segment(self.sources[index].member);

@@ -29,7 +29,9 @@ impl SetClient {
         change: impl Fn(&mut KeyRecord, &StartVector) -> T + Send + Sync,
     ) -> Result<T, StoreError> {
         let change_and_list_releases = |record: &mut KeyRecord, starts: &StartVector| {
-            record.observe_generation(self.generation);
+            if !self.is_pending() {
+                record.mark_changed(self.generation);
+            }
             let owners = FileOwners::from_record(record);
             let was_empty = record.is_empty();
             let result = change(record, starts);
@@ -59,6 +61,11 @@ impl SetClient {
             self.flush_updates(register, key, updates).await;
         }
         Ok(result)
+    }
+
+    /// Returns whether this node knows the set only as a successor that does not serve yet.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.resources.pending_sets.lock().contains(&self.id)
     }
 
     /// Like [`Self::record_holders`], for a noncurrent version.

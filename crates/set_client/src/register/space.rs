@@ -61,12 +61,12 @@ impl SetClient {
         let mut changed = previous.clone();
         let record = if change(&mut changed).is_ok() { &changed } else { &previous };
         let demand = record.get_space_demand(&previous);
-        let is_pending = self.resources.pending_sets.lock().contains(&self.id);
+        let is_pending = self.is_pending();
         let is_expiry = EXPIRY.try_with(|()| ()).is_ok();
         let full_disks = scarce_disks.iter().filter(|(member, report)| match demand {
             SpaceDemand::Essential => false,
             SpaceDemand::Forward => report.is_reserve_critical(),
-            // A reset cannot finish without the buckets and the logs of deletions.
+            // A reset cannot finish without the buckets.
             SpaceDemand::Optional if is_pending => report.is_reserve_critical(),
             SpaceDemand::Optional => report.is_reserve_low(),
             SpaceDemand::VersionRegister if is_pending => false,

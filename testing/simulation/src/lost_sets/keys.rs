@@ -3,7 +3,9 @@
 use std::cell::{Cell, RefCell};
 
 use anyhow::{Result, anyhow, ensure};
+use barrow_config::EXPORT_BUCKET;
 use barrow_gateway::{CompleteRequest, ListEntry, ListRequest, ListedPart, PutRequest};
+use barrow_maintenance::ExportIndexEntry;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{DeleteRequest, VersioningStatus};
 use barrow_types::{NodeId, ObjectAttributes, ObjectKey, ObjectLock, SetId, VersionId};
@@ -26,9 +28,6 @@ pub const BUCKET_PREFIX: &str = "tracked-";
 pub struct Expectation<'a> {
     /// The objects that these sets had may be lost.
     pub lost_sets: &'a [SetId],
-    /// Without survivors, or without space for their records, a set may lack all keys from this
-    /// `bucket/key` on.
-    pub first_omitted_keys: &'a [(SetId, String)],
 }
 
 #[derive(Clone)]
@@ -45,10 +44,10 @@ struct Version {
 struct TrackedKey {
     name: ObjectKey,
     is_versioned: bool,
-    /// Set once every set has been lost with fewer than 4 survivors.
-    may_have_gap: Cell<bool>,
     /// The oldest first.
     versions: RefCell<Vec<Version>>,
+    /// The versions that no client has deleted, but that a reset has not imported.
+    omitted_versions: RefCell<Vec<Version>>,
     /// Set once a request has an unknown outcome.
     is_unknown: Cell<bool>,
 }
@@ -83,11 +82,11 @@ impl<'a> TrackedKeys<'a> {
         Ok(Self { world: workload.world, keys })
     }
 
-    /// Sends a few requests for each key. Only if `are_locks_known` do they try to delete a held version.
-    pub async fn change_keys(&self, are_locks_known: bool) {
+    /// Sends a few requests for each key.
+    pub async fn change_keys(&self) {
         let change_key = async |key: &TrackedKey| {
             for _ in 0..self.world.random.generate_in(0..=3) {
-                let result = key.send_change(self.world, are_locks_known).await;
+                let result = key.send_change(self.world).await;
                 tracing::info!(key = %key.name, ?result, "a tracked key changes");
                 key.is_unknown.update(|it| it || result == Err(StoreError::OutcomeUnknown));
             }
@@ -95,21 +94,64 @@ impl<'a> TrackedKeys<'a> {
         join_all(self.keys.iter().map(change_key)).await;
     }
 
-    pub fn expect_record_gap(&self) {
-        self.keys.iter().for_each(|key| key.may_have_gap.set(true));
+    /// Expects the `empty_sets` to lack all their versions. Each set of `first_omitted_keys` may lack
+    /// the oldest versions of any key from that `bucket/key` on.
+    pub async fn expect_omissions(
+        &self,
+        empty_sets: &[SetId],
+        first_omitted_keys: &[(SetId, String)],
+    ) -> Result<()> {
+        for key in self.keys.iter().filter(|key| !key.is_unknown.get()) {
+            let Some(set) = key.versions.borrow().first().and_then(|version| version.set) else {
+                continue;
+            };
+            let may_be_omitted = |(id, first_key): &(SetId, String)| {
+                *id == set && key.name.to_string() >= *first_key
+            };
+            let mut imported_count = usize::MAX;
+            if empty_sets.contains(&set) {
+                imported_count = 0;
+            } else if first_omitted_keys.iter().any(may_be_omitted) {
+                let list = async || {
+                    send_request(self.world, |it| list_versions(it, key.name.clone())).await
+                };
+                imported_count =
+                    wait_until("the key is listed", async || Ok(list().await.map_err(Into::into)))
+                        .await?
+                        .len();
+            }
+            let mut versions = key.versions.borrow_mut();
+            let omitted_count = versions.len().saturating_sub(imported_count);
+            key.omitted_versions.borrow_mut().extend(versions.drain(..omitted_count));
+        }
+        Ok(())
     }
 
-    /// Checks that the salvage has closed every gap, and given the buckets their own versioning.
-    pub async fn check_restored_records(&self) -> Result<()> {
+    /// Checks that the export bucket has every object that a reset has omitted, with its legal hold.
+    pub async fn check_exports(&self) -> Result<()> {
+        let exports = wait_until("the exports are readable", async || {
+            Ok(send_request(self.world, read_exports).await.map_err(Into::into))
+        })
+        .await?;
+        for key in &self.keys {
+            for Version { id, bytes, is_held, .. } in key.omitted_versions.borrow().iter() {
+                let Some(bytes) = bytes.clone() else { continue };
+                let expected = (key.name.clone(), id.to_string(), Some((bytes, *is_held)));
+                ensure!(exports.contains(&expected), "version {id} of {} has no export", key.name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a reset has changed the versioning of no bucket.
+    pub async fn check_buckets(&self) -> Result<()> {
         wait_until("the records are readable", async || {
             let gateway = self.world.get_endpoint(self.world.choose_node()).node.gateway.clone();
             let reads = self.keys.iter().map(|key| gateway.get_bucket_settings(&key.name.bucket));
-            let settings =
-                match futures::try_join!(try_join_all(reads), gateway.refresh_revocations(None)) {
-                    Ok((settings, ())) => settings,
-                    Err(error) => return Ok(Err(error.into())),
-                };
-            ensure!(!gateway.get_known_revocations().has_open_gap(), "a record gap is still open");
+            let settings = match try_join_all(reads).await {
+                Ok(settings) => settings,
+                Err(error) => return Ok(Err(error.into())),
+            };
             for (key, settings) in self.keys.iter().zip(settings) {
                 let is_versioned = settings.versioning.status != VersioningStatus::Unversioned;
                 ensure!(is_versioned == key.is_versioned, "{} has {settings:?}", key.name.bucket);
@@ -152,17 +194,12 @@ impl<'a> TrackedKeys<'a> {
 
 impl TrackedKey {
     /// Returns the kind of the request, and the version that it concerned.
-    async fn send_change(
-        &self,
-        world: &World,
-        are_locks_known: bool,
-    ) -> Result<(&str, Option<VersionId>), StoreError> {
+    async fn send_change(&self, world: &World) -> Result<(&str, Option<VersionId>), StoreError> {
         let (random, key, payload) =
             (&world.random, self.name.clone(), Payload::generate(&world.random));
         let (bytes, is_held) =
             (Some(payload.bytes.clone()), self.is_versioned && random.generate_bool(0.3));
-        let mut deletable = self.versions.borrow().clone();
-        deletable.retain(|version| are_locks_known || !version.is_held);
+        let deletable = self.versions.borrow().clone();
         let (kind, id, bytes, is_held) = match random.generate_in(..10) {
             0..3 => {
                 let lock = ObjectLock { legal_hold: is_held.then_some(true), retention: None };
@@ -202,9 +239,8 @@ impl TrackedKey {
             }
         };
         let mut versions = self.versions.borrow_mut();
-        // A bucket without versioning has it while a record gap is open.
         let is_null = id.is_none_or(|id| id == VersionId::Null);
-        assert!(is_null || self.is_versioned || self.may_have_gap.get(), "{id:?} is a version");
+        assert!(is_null || self.is_versioned, "{id:?} is a version");
         versions.retain(|it| self.is_versioned || !is_null || it.id != VersionId::Null);
         versions.push(Version { id: id.unwrap_or(VersionId::Null), bytes, is_held, set: None });
         Ok((kind, id))
@@ -220,16 +256,13 @@ impl TrackedKey {
         let (name, versions) = (&self.name, self.versions.borrow().clone());
         let may_be_lost =
             |it: &Version| it.set.is_some_and(|set| expectation.lost_sets.contains(&set));
-        let may_be_absent = |it: &Version| {
-            let mut omissions = expectation.first_omitted_keys.iter();
-            omissions.any(|(set, first_key)| it.set == Some(*set) && name.to_string() >= *first_key)
-        };
         let mut progress = Ok(());
         let reads = versions.iter().map(|version| (Some(version.id), Some(version)));
         for (id, expected) in reads.chain([(None, versions.last())]) {
             let expected_object = expected.and_then(|it| Some((it.bytes.clone()?, it.is_held)));
-            match send_request_to(world, node, |it| read_version(it, name.clone(), id)).await {
-                Ok(None) if expected.is_some_and(may_be_absent) => {}
+            let key = name.clone();
+            let read = async move |connection| read_version(&connection, key, id).await;
+            match send_request_to(world, node, read).await {
                 Err(StoreError::ObjectLost { .. }) if expected.is_some_and(may_be_lost) => {}
                 Ok(actual) => ensure!(
                     actual == expected_object,
@@ -242,7 +275,6 @@ impl TrackedKey {
         }
         let expected = Vec::from_iter(versions.iter().rev().map(|version| version.id));
         match send_request_to(world, node, |it| list_versions(it, name.clone())).await {
-            _ if versions.iter().any(may_be_absent) => {}
             Ok(actual) => ensure!(
                 actual == expected,
                 "{name} has the versions {actual:?}, expected {expected:?}"
@@ -266,7 +298,7 @@ async fn upload_master(
 
 /// Returns the bytes, and whether the version has a legal hold. `None` means that it is no object.
 async fn read_version(
-    connection: Connection,
+    connection: &Connection,
     key: ObjectKey,
     id: Option<VersionId>,
 ) -> Result<Option<(Bytes, bool)>, StoreError> {
@@ -277,6 +309,32 @@ async fn read_version(
     };
     let chunks: Vec<_> = object.read_range(0..object.info.size).await?.try_collect().await?;
     Ok(Some((chunks.concat().into(), object.info.attributes.lock.legal_hold == Some(true))))
+}
+
+/// Returns the key and the version id of each index entry, with [`read_version`] of its object.
+async fn read_exports(
+    connection: Connection,
+) -> Result<Vec<(ObjectKey, String, Option<(Bytes, bool)>)>, StoreError> {
+    let read_export = |key| read_version(&connection, ObjectKey::new(EXPORT_BUCKET, key), None);
+    let request = ListRequest {
+        bucket: EXPORT_BUCKET.into(),
+        prefix: "index/".into(),
+        limit: 1000,
+        ..Default::default()
+    };
+    let entries = match connection.node.gateway.list_objects(&request).await {
+        Err(StoreError::NoSuchBucket) => Vec::new(),
+        page => page?.entries,
+    };
+    let mut exports = Vec::new();
+    for entry in entries {
+        let ListEntry::Key(key, _) = entry else { continue };
+        let (json, _) = read_export(key).await?.ok_or(StoreError::NoSuchKey)?;
+        let entry: ExportIndexEntry =
+            serde_json::from_slice(&json).expect("the index entry is valid");
+        exports.push((entry.key, entry.version_id, read_export(entry.object).await?));
+    }
+    Ok(exports)
 }
 
 async fn list_versions(

@@ -1,7 +1,8 @@
 //! Loses whole sets, which is beyond the promises that `model` checks.
 //!
 //! The operator resets them under faults, returns old drives to their positions, and salvages from
-//! 8 of each set. Clients go on meanwhile. In the end every key must be as if nothing had been lost.
+//! any drives in any order. Clients go on meanwhile. No command may change the versions of a key, and
+//! in the end every version must be readable, under its key or as an export.
 
 mod keys;
 pub mod operator;
@@ -12,10 +13,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId};
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::keys::{Expectation, TrackedKeys};
-use self::operator::{ResetOutcome, erase_retired_data, reset_sets, salvage_drives};
+use self::operator::{
+    MountedDrive, ResetOutcome, check_refusal, erase_retired_data, reset_sets, salvage_drives,
+};
 use crate::checks::addressing::check_retired_address;
 use crate::faults::inject_transient_faults;
 use crate::operations::revocation::revoke_key;
@@ -26,6 +29,8 @@ use crate::world::{Disruption, Drive, DriveSet, Snapshot, World};
 const FAULT_WINDOW: Duration = Duration::from_secs(6);
 /// Long enough for anti-entropy and backfill to reach all 12 drives.
 const SETTLING_TIME: Duration = Duration::from_secs(40);
+/// A reset imports records only from this many old drives.
+const MIN_DATABASE_COUNT: usize = 4;
 const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
 struct Loss<'a> {
@@ -34,6 +39,18 @@ struct Loss<'a> {
     old_files: [Snapshot; SET_SIZE],
     /// The members that keep those files.
     survivors: MemberSet,
+}
+
+impl Loss<'_> {
+    /// Returns copies of the old drives of `members`, each for a random node.
+    fn copy_drives(&self, world: &World, members: MemberSet) -> Vec<MountedDrive> {
+        let copy_drive = |member: usize| {
+            let drive = Drive::new(world.random.clone(), Duration::ZERO);
+            drive.restore_snapshot(self.old_files[member].clone());
+            (world.choose_node(), drive)
+        };
+        members.iter().map(copy_drive).collect()
+    }
 }
 
 pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
@@ -47,60 +64,82 @@ pub async fn check_lost_sets(workload: &Workload<'_>) -> Result<()> {
     for round in 0..random.generate_in(1..=2) {
         let losses = &lose_sets(world, keys, round == 0).await?;
         let sets = Vec::from_iter(losses.iter().map(|loss| loss.set.id));
-        let mut first_omitted_keys = reset_lost_sets(workload, losses, &sets).await?;
-        let emptied = losses.iter().filter(|loss| loss.survivors.is_empty());
-        first_omitted_keys.extend(emptied.map(|loss| (loss.set.id, String::new())));
-        let are_locks_known = first_omitted_keys.is_empty();
-        let expectation = Expectation { lost_sets: &sets, first_omitted_keys: &first_omitted_keys };
+        reset_lost_sets(workload, keys, losses).await?;
+        let expectation = Expectation { lost_sets: &sets };
         keys.check_keys(None, expectation).await.context("after the reset")?;
-        keys.change_keys(are_locks_known).await;
+        keys.check_buckets().await?;
+        keys.change_keys().await;
         if random.generate_bool(0.5) {
             return_old_drives(world, &losses[0], keys, expectation).await?;
         }
 
         for loss in losses {
-            for member in random.choose_members(READ_QUORUM).iter() {
-                let drive = Drive::new(random.clone(), Duration::ZERO);
-                drive.restore_snapshot(loss.old_files[member].clone());
-                drives.push((world.choose_node(), drive));
-            }
+            drives.extend(loss.copy_drives(world, random.choose_members(READ_QUORUM)));
+        }
+        for _ in 0..random.generate_in(0..=2) {
+            run_partial_command(world, &drives, &sets).await?;
+            keys.check_keys(None, expectation).await.context("after a partial command")?;
+            keys.change_keys().await;
         }
         if random.generate_bool(0.5) {
-            run_under_faults(world, || salvage_drives(world, &drives)).await?;
+            run_under_faults(world, || salvage_drives(world, &drives, true)).await?;
         } else {
-            futures::join!(salvage_drives(world, &drives), keys.change_keys(are_locks_known)).0?;
+            futures::join!(salvage_drives(world, &drives, true), keys.change_keys()).0?;
         }
-        keys.change_keys(true).await;
-        salvage_drives(world, &drives).await?;
-        keys.check_restored_records().await?;
+        keys.change_keys().await;
+        salvage_drives(world, &drives, true).await?;
         if random.generate_bool(0.6) {
             erase_retired_data(world, &sets).await?;
         }
         keys.check_keys(None, Expectation::default()).await.context("after the salvage")?;
+        keys.check_exports().await?;
     }
     Ok(())
 }
 
-/// Returns each successor that may lack keys that its survivors know, with the first such key.
+/// Erases the survivors' data too early, or salvages some of `drives` and may stop waiting for that.
+async fn run_partial_command(world: &World, drives: &[MountedDrive], sets: &[SetId]) -> Result<()> {
+    let random = &world.random;
+    if random.generate_bool(0.2) {
+        return erase_retired_data(world, sets).await;
+    }
+    let indexes = random.choose_indexes(random.generate_in(0..=drives.len()), drives.len());
+    let drives = Vec::from_iter(indexes.into_iter().map(|index| drives[index].clone()));
+    let salvage = salvage_drives(world, &drives, random.generate_bool(0.5));
+    timeout(random.generate_delay(FAULT_WINDOW), salvage).await.unwrap_or(Ok(()))
+}
+
+/// Also tells `keys` which versions the successors lack.
 async fn reset_lost_sets(
     workload: &Workload<'_>,
+    keys: &TrackedKeys<'_>,
     losses: &[Loss<'_>],
-    sets: &[SetId],
-) -> Result<Vec<(SetId, String)>> {
+) -> Result<()> {
     let (world, outcome) = (workload.world, &ResetOutcome::new(Instant::now()));
-    let mut revoked_keys = workload.revoked_keys.borrow().clone();
-    if losses.iter().filter(|loss| loss.survivors.is_empty()).count()
-        == world.list_installed_sets().len()
-    {
-        revoked_keys.clear();
+    let sets = &Vec::from_iter(losses.iter().map(|loss| loss.set.id));
+    let mut small_losses =
+        Vec::from_iter(losses.iter().filter(|loss| loss.survivors.len() < MIN_DATABASE_COUNT));
+    let has_no_records = small_losses.len() == world.list_installed_sets().len();
+    if has_no_records {
+        check_refusal(world, sets).await?;
     }
-    run_under_faults(world, || reset_sets(world, sets, &revoked_keys, outcome)).await?;
+    let (mut mounted, mut empty_sets) = (Vec::new(), Vec::new());
+    while let Some(loss) = small_losses.pop() {
+        if (has_no_records && mounted.is_empty()) || world.random.generate_bool(0.3) {
+            let members = (!loss.survivors).iter().take(MIN_DATABASE_COUNT - loss.survivors.len());
+            mounted.extend(loss.copy_drives(world, members.collect()));
+        } else {
+            empty_sets.push(loss.set.id);
+        }
+    }
+    let revoked_keys = &workload.revoked_keys.borrow().clone();
+    run_under_faults(world, || reset_sets(world, sets, &mounted, revoked_keys, outcome)).await?;
     // This finds a late call that has retired a successor.
-    reset_sets(world, sets, &revoked_keys, outcome).await?;
+    reset_sets(world, sets, &mounted, revoked_keys, outcome).await?;
     for Loss { set, .. } in losses {
         check_retired_address(world, set, world.random.generate_in(..SET_SIZE)).await?;
     }
-    outcome.check_omitted_keys(world)
+    keys.expect_omissions(&empty_sets, &outcome.check_omitted_keys(world)?).await
 }
 
 /// Empties 5 or more members of some sets.
@@ -111,25 +150,21 @@ async fn lose_sets<'a>(
 ) -> Result<Vec<Loss<'a>>> {
     let (random, sets) = (&world.random, world.list_installed_sets());
     let copy_files = |set: &DriveSet| set.drives.each_ref().map(Drive::copy_files);
-    keys.change_keys(true).await;
+    keys.change_keys().await;
     if is_first_loss && random.generate_bool(0.3) {
         world.list_installed_nodes().iter().for_each(|&it| world.set_wrong_clock(it, YEAR_MS));
     }
-    keys.change_keys(true).await;
+    keys.change_keys().await;
     world.correct_clocks();
     sleep(SETTLING_TIME).await;
     keys.record_owners().await?;
 
     let mut losses = Vec::new();
     for index in random.choose_indexes(random.generate_in(1..=sets.len()), sets.len()) {
-        let counts = [7, 7, 3, 1, 0, 0];
-        let survivor_count = random.choose_item(if is_first_loss { &counts } else { &counts[..4] });
+        let survivor_count = random.generate_in(..READ_QUORUM);
         let (set, survivors) = (&sets[index], random.choose_members(survivor_count));
         tracing::info!(set = index, ?survivors, "a set is lost");
         losses.push(Loss { set, old_files: copy_files(set), survivors });
-    }
-    if losses.iter().filter(|loss| loss.survivors.len() < 4).count() == sets.len() {
-        keys.expect_record_gap();
     }
     for Loss { set, survivors, .. } in &losses {
         exchange_drives(world, set, !*survivors, |_| Snapshot::new_empty());

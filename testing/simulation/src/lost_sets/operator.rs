@@ -1,11 +1,13 @@
 //! The operator's commands, each repeated on random nodes until it has finished.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use barrow_maintenance::{Administration, RetirementError, SalvageState};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use barrow_admission::Admission;
+use barrow_config::EXPORT_BUCKET;
+use barrow_maintenance::{Administration, RetirementError, SalvageEntry, SalvageState};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
 use barrow_types::{NodeId, SET_SIZE, SetGeneration, SetId};
 use parking_lot::Mutex;
@@ -14,6 +16,9 @@ use tokio::time::Instant;
 use super::keys::BUCKET_PREFIX;
 use crate::wait::wait_until;
 use crate::world::{Drive, World};
+
+/// An old drive, and the node on which the operator mounts it.
+pub type MountedDrive = (NodeId, Drive);
 
 /// Runs `call` on `node`. It continues there even if the operator stops waiting.
 async fn call_node<T: Send + 'static, F>(
@@ -58,22 +63,52 @@ impl ResetOutcome {
     }
 }
 
+/// The command uses a node of the last expansion.
+fn choose_newest_node(world: &World) -> NodeId {
+    let newest_set = world.list_installed_sets().last().expect("a set is installed");
+    newest_set.get_node(world.random.generate_in(..SET_SIZE))
+}
+
+/// Checks that a reset of `sets` refuses for lack of the cluster records, and retires no drive.
+pub async fn check_refusal(world: &World, sets: &[SetId]) -> Result<()> {
+    let list_retired_paths = || {
+        let drives = world.sets.iter().flat_map(|set| &set.drives);
+        let paths = drives.flat_map(|drive| drive.list_files().into_keys());
+        Vec::from_iter(paths.filter(|path| path.starts_with("retired/") || path == "label"))
+    };
+    let paths = list_retired_paths();
+    wait_until("the reset refuses", async || {
+        let ids = BTreeSet::from([world.random.choose_item(sets)]);
+        let reset = async move |node: Arc<Administration>| node.reset_sets(&ids, &[]).await;
+        let Err(error) = call_node(world, choose_newest_node(world), reset).await else {
+            bail!("a reset has succeeded without the cluster records");
+        };
+        let is_refusal =
+            matches!(error.downcast_ref(), Some(RetirementError::ClusterRecordsUnknown));
+        Ok(if is_refusal { Ok(()) } else { Err(error) })
+    })
+    .await?;
+    ensure!(list_retired_paths() == paths, "a reset that was refused has retired a drive");
+    Ok(())
+}
+
 /// Each successor must have `revoked_keys` at once, and be the only one that its set activates.
 pub async fn reset_sets(
     world: &World,
     sets: &[SetId],
+    mounted: &[MountedDrive],
     revoked_keys: &[String],
     outcome @ ResetOutcome { generations, first_omitted_keys, .. }: &ResetOutcome,
 ) -> Result<()> {
     wait_until("the lost sets are reset", async || {
         let mut progress = Ok(());
         for &set in sets {
-            // The command uses a node of the last expansion.
-            let newest_set = world.list_installed_sets().last().context("no set is installed")?;
-            let node = newest_set.get_node(world.random.generate_in(..SET_SIZE));
-            let result =
-                call_node(world, node, |node| run_reset(node, set, first_omitted_keys.clone()))
-                    .await;
+            // A command with mounted drives must name every lost set.
+            let ids =
+                if mounted.is_empty() { [set].into() } else { sets.iter().copied().collect() };
+            let paths = mount_drives(world, mounted);
+            let reset = |node| run_reset(node, set, ids, paths, first_omitted_keys.clone());
+            let result = call_node(world, choose_newest_node(world), reset).await;
             if result.as_ref().is_err_and(|error| !error.is::<RetirementError>()) {
                 let full_sets = sets.iter().filter(|&&set| outcome.has_had_full_drive(world, set));
                 first_omitted_keys.lock().extend(full_sets.map(|&set| (set, String::new())));
@@ -99,13 +134,15 @@ pub async fn reset_sets(
     .await
 }
 
-/// Returns the generation and the revoked keys of the successor, if that is active.
+/// Returns the generation and the revoked keys of the successor `id`, if that is active.
 async fn run_reset(
     node: Arc<Administration>,
     id: SetId,
+    ids: BTreeSet<SetId>,
+    paths: Vec<String>,
     first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
-    let result = node.reset_set(id, "admin").await;
+    let result = node.reset_sets(&ids, &paths).await;
     first_omitted_keys.lock().extend(result.iter().flat_map(|it| it.first_omitted_keys.clone()));
     match result {
         Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),
@@ -117,7 +154,7 @@ async fn run_reset(
 }
 
 /// Mounts each of `drives` on its node, and returns the paths.
-pub fn mount_drives(world: &World, drives: &[(NodeId, Drive)]) -> Vec<String> {
+pub fn mount_drives(world: &World, drives: &[MountedDrive]) -> Vec<String> {
     let mut paths = Vec::new();
     for (node, drive) in drives {
         let (endpoint, path) = (world.get_endpoint(*node), format!("old{}", paths.len()));
@@ -128,30 +165,40 @@ pub fn mount_drives(world: &World, drives: &[(NodeId, Drive)]) -> Vec<String> {
     paths
 }
 
-pub async fn salvage_drives(world: &World, drives: &[(NodeId, Drive)]) -> Result<()> {
+pub async fn salvage_drives(world: &World, drives: &[MountedDrive], exports: bool) -> Result<()> {
     wait_until("the salvage has finished", async || {
-        let paths = mount_drives(world, drives);
-        Ok(call_node(world, world.choose_node(), |node| run_salvage(node, paths)).await)
+        let (node, paths) = (world.choose_node(), mount_drives(world, drives));
+        let admission = world.get_endpoint(node).admission;
+        let salvage = async move |node: Arc<Administration>| {
+            // A loss can also concern earlier exports.
+            run_salvage(&node, &paths, EXPORT_BUCKET, false, admission.get_admission()).await?;
+            run_salvage(&node, &paths, BUCKET_PREFIX, exports, admission.get_admission()).await
+        };
+        Ok(call_node(world, node, salvage).await)
     })
     .await
 }
 
-async fn run_salvage(node: Arc<Administration>, paths: Vec<String>) -> Result<(), RetirementError> {
-    let sources = node.find_salvage_sources(&paths).await?.sources;
-    for source in &sources {
-        node.salvage_records(source).await?;
-    }
-    for source in &sources {
-        let mut next_start = Some(BUCKET_PREFIX.to_owned());
-        while let Some(start) = next_start.filter(|start| start.starts_with(BUCKET_PREFIX)) {
-            let page = node.list_salvage_entries(source, &start).await?;
-            for entry in page.entries {
+async fn run_salvage(
+    node: &Administration,
+    paths: &[String],
+    prefix: &str,
+    exports: bool,
+    admission: &Admission,
+) -> Result<(), RetirementError> {
+    let is_pending = |entry: &SalvageEntry| {
+        matches!(entry.state, SalvageState::Restorable | SalvageState::Exportable)
+    };
+    for source in &node.find_salvage_sources(paths).await?.sources {
+        let mut next_start = Some(prefix.to_owned());
+        while let Some(start) = next_start.filter(|start| start.starts_with(prefix)) {
+            let page = node.list_salvage_entries(source, &start, exports).await?;
+            for entry in
+                page.entries.into_iter().filter(|entry| entry.key.bucket.starts_with(prefix))
+            {
                 let mut entries = vec![entry.clone()];
-                while entries
-                    .iter()
-                    .any(|it| matches!(it.state, SalvageState::Restorable | SalvageState::Outdated))
-                {
-                    entries = node.salvage_key(source, &entry.key).await?;
+                while entries.iter().any(is_pending) {
+                    entries = node.salvage_key(source, &entry.key, exports, admission).await?;
                 }
                 tracing::info!(?entries, "salvage");
             }

@@ -1,22 +1,23 @@
 //! Resets of a cluster with few or no surviving drives.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_consensus::Request;
-use barrow_maintenance::ResetReport;
+use barrow_maintenance::{ResetReport, RetirementError};
 use barrow_protocol::envelope::{DiskCall, NodeCall};
 use barrow_protocol::messages::{ExchangeRetirements, FindOldDisks, Propose, RetireDisk};
-use barrow_protocol::records::{
-    BucketRecord, ExpansionRecord, REVOCATIONS_REGISTER, VersioningStatus,
-};
-use barrow_types::{NodeId, READ_QUORUM, SET_SIZE, SetId};
+use barrow_protocol::records::{DeleteRequest, ExpansionRecord, KeyRecord, decode_record};
+use barrow_types::{NodeId, READ_QUORUM, RegisterId, SET_SIZE, SetId};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{DAY_MS, ONE_SET, drop_calls, run_test};
-use crate::lost_sets::operator::{mount_drives, salvage_drives};
+use crate::lost_sets::operator::{MountedDrive, mount_drives};
 use crate::operations::membership::expand_cluster;
 use crate::operations::upload::upload_master;
 use crate::workload::Workload;
@@ -35,7 +36,7 @@ async fn replace_first_drives(world: &World, drive_count: usize) {
     sleep(Duration::from_secs(15)).await;
 }
 
-async fn copy_first_drives(world: &World) -> Vec<(NodeId, Drive)> {
+async fn copy_first_drives(world: &World) -> Vec<MountedDrive> {
     let copy_drive = |drive: &Drive| {
         let copy = Drive::new(world.random.clone(), Duration::ZERO);
         copy.restore_snapshot(drive.copy_files());
@@ -47,114 +48,176 @@ async fn copy_first_drives(world: &World) -> Vec<(NodeId, Drive)> {
 
 /// Makes one attempt.
 async fn reset_first_set(world: &World, node: NodeId) -> Result<ResetReport> {
+    reset_first_set_from(world, node, &[]).await
+}
+
+async fn reset_first_set_from(
+    world: &World,
+    node: NodeId,
+    mounted: &[MountedDrive],
+) -> Result<ResetReport> {
     let administration = world.get_endpoint(node).node.administration.clone();
-    let report = administration.reset_set(SetId(0), "admin").await?;
+    let report =
+        administration.reset_sets(&[SetId(0)].into(), &mount_drives(world, mounted)).await?;
     ensure!(report.activated_sets == [SetId(0)], "set 0 is not active: {report:?}");
     Ok(report)
 }
 
 async fn replace_and_reset_first_set(world: &World) -> Result<()> {
+    let old_drives = copy_first_drives(world).await;
     replace_first_set(world).await;
-    reset_first_set(world, NodeId(0)).await.map(drop)
+    reset_first_set_from(world, NodeId(0), &old_drives).await.map(drop)
 }
 
-async fn check_reset_opens_gap(world: &World, node: NodeId) -> Result<()> {
-    let report = reset_first_set(world, node).await?;
-    ensure!(report.has_unconfirmed_records, "the reset has opened no record gap");
+async fn check_reset_is_refused(world: &World, node: NodeId) -> Result<()> {
+    let result = reset_first_set(world, node).await;
+    let error = result.as_ref().err().and_then(|error| error.downcast_ref());
+    ensure!(
+        matches!(error, Some(RetirementError::ClusterRecordsUnknown)),
+        "the reset has returned {result:?}"
+    );
     Ok(())
 }
 
-/// Replaces the drives of set 0, and runs a reset that formats only `drive_count` of them.
-async fn interrupt_reset(world: &World, drive_count: usize) -> Result<()> {
-    replace_first_set(world).await;
-    let skipped_disks = world.sets[0].disks[drive_count..].to_vec();
-    drop_calls(world, move |_, call| {
-        call.method == RetireDisk::METHOD
-            && call.decode_message().is_ok_and(|it: RetireDisk| skipped_disks.contains(&it.disk))
-    });
-    ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
-    world.network.rules.clear_rules();
-    sleep(SETTLING_TIME).await;
-    Ok(())
+/// Stores one object, and replaces all drives of set 0. Returns 8 of the old ones.
+async fn lose_object(workload: &Workload<'_>) -> Result<Vec<MountedDrive>> {
+    workload.put_version(false).await?;
+    let old_drives = copy_first_drives(workload.world).await;
+    replace_first_set(workload.world).await;
+    Ok(old_drives)
 }
 
 #[test]
 fn drives_of_an_interrupted_reset_are_no_survivors() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        interrupt_reset(workload.world, 5).await?;
-        check_reset_opens_gap(workload.world, NodeId(0)).await
-    })
-}
-
-#[test]
-fn salvage_closes_the_gap_after_an_interrupted_reset() -> Result<()> {
-    run_test(1, ONE_SET, async |workload| {
-        let world = workload.world;
-        let old_drives = copy_first_drives(world).await;
-        interrupt_reset(world, 2).await?;
-        check_reset_opens_gap(world, NodeId(0)).await?;
-        check_salvage_closes_gaps(world, &old_drives, 1).await
-    })
-}
-
-#[test]
-fn salvage_closes_the_gaps_after_the_loss_of_a_pending_successor() -> Result<()> {
-    check_loss_of_pending_successor(4)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a gap is open after the salvage")]
-fn salvage_closes_the_gaps_with_three_survivors_of_a_pending_successor() {
-    check_loss_of_pending_successor(3).expect("known issue");
-}
-
-/// Stops a reset while it stores its gap, and replaces all but `survivor_count` drives again.
-fn check_loss_of_pending_successor(survivor_count: usize) -> Result<()> {
-    run_test(1, ONE_SET, async |workload| {
-        let world = workload.world;
-        let old_drives = copy_first_drives(world).await;
-        replace_first_set(world).await;
-        let interruption = CancellationToken::new();
-        let proposal = interruption.clone();
+        let (world, old_drives) = (workload.world, &lose_object(workload).await?);
+        let skipped_disks = world.sets[0].disks[5..].to_vec();
         drop_calls(world, move |_, call| {
-            if call.method == Propose::METHOD
-                && let Ok(Propose { id, request: Request::Accept(accept), .. }) =
-                    call.decode_message()
-                && id == REVOCATIONS_REGISTER
-                && !accept.value.payload.body.is_empty()
-            {
-                proposal.cancel();
-            }
-            false
+            call.method == RetireDisk::METHOD
+                && call
+                    .decode_message()
+                    .is_ok_and(|call: RetireDisk| skipped_disks.contains(&call.disk))
         });
-        interruption.run_until_cancelled(reset_first_set(world, NodeId(0))).await;
+        ensure!(
+            reset_first_set_from(world, NodeId(0), old_drives).await.is_err(),
+            "the reset has finished"
+        );
+        world.network.rules.clear_rules();
         sleep(SETTLING_TIME).await;
-        replace_first_drives(world, SET_SIZE - survivor_count).await;
-        check_reset_opens_gap(world, NodeId(0)).await?;
-        check_salvage_closes_gaps(world, &old_drives, 2).await
+        check_reset_is_refused(world, NodeId(0)).await?;
+        check_reset_imports_key(workload, old_drives).await
     })
 }
 
-async fn check_salvage_closes_gaps(
-    world: &World,
-    old_drives: &[(NodeId, Drive)],
-    gap_count: usize,
+/// Drops the calls of `node` that would store a value of the test's key for which `is_dropped` holds.
+/// Returns the id of that rule, and a token that is cancelled at the first such call.
+fn drop_imports(
+    workload: &Workload<'_>,
+    node: NodeId,
+    is_dropped: fn(&KeyRecord) -> bool,
+) -> (usize, CancellationToken) {
+    let (register, token) = (RegisterId::for_key(&workload.keys[0].name), CancellationToken::new());
+    let first_call = token.clone();
+    let rule = drop_calls(workload.world, move |sender, call| {
+        let is_import = (sender, call.method) == (node, Propose::METHOD)
+            && matches!(call.decode_message(), Ok(Propose { id, request: Request::Accept(accept), .. })
+                if id == register && decode_record(&accept.value.payload).is_ok_and(|record| is_dropped(&record)));
+        if is_import {
+            first_call.cancel();
+        }
+        is_import
+    });
+    (rule, token)
+}
+
+#[test]
+fn successor_that_is_lost_before_it_is_complete_is_no_predecessor() -> Result<()> {
+    for survivor_count in [3, 4, 7] {
+        run_test(1, ONE_SET, async |workload| {
+            let (world, old_drives) = (workload.world, &lose_object(workload).await?);
+            let (_, import) = drop_imports(workload, NodeId(0), KeyRecord::has_versions);
+            import.run_until_cancelled(reset_first_set_from(world, NodeId(0), old_drives)).await;
+            sleep(SETTLING_TIME).await;
+            replace_first_drives(world, SET_SIZE - survivor_count).await;
+            world.network.rules.clear_rules();
+            check_reset_is_refused(world, NodeId(0)).await?;
+            check_reset_imports_key(workload, old_drives).await
+        })?;
+    }
+    Ok(())
+}
+
+/// What a client does while a reset is paused.
+#[derive(Clone, Copy, Debug)]
+enum LaterChange {
+    DeleteKey,
+    RecreateBucket,
+}
+
+#[test]
+fn paused_reset_undoes_no_deletion_of_its_key_or_bucket() -> Result<()> {
+    let first_steps: [fn(&KeyRecord) -> bool; 2] =
+        [|record| !record.is_empty(), KeyRecord::has_versions];
+    for is_paused_step in first_steps {
+        for change in [LaterChange::DeleteKey, LaterChange::RecreateBucket] {
+            run_test(1, &[(12, 1); 2], async |workload| {
+                check_paused_reset(workload, is_paused_step, change).await
+            })
+            .with_context(|| format!("{change:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Pauses a reset before it stores a value of the key that satisfies `is_paused_step`. Another reset,
+/// which has no old drives, starts the set without its keys. The first never learns of that.
+async fn check_paused_reset(
+    workload: &Workload<'_>,
+    is_paused_step: fn(&KeyRecord) -> bool,
+    change: LaterChange,
 ) -> Result<()> {
-    salvage_drives(world, old_drives).await?;
-    let gateway = world.get_endpoint(NodeId(0)).node.gateway.clone();
-    gateway.refresh_revocations(None).await?;
-    let revocations = gateway.get_known_revocations();
-    ensure!(revocations.gaps.len() == gap_count, "expected {gap_count} gaps: {revocations:?}");
-    ensure!(!revocations.has_open_gap(), "a gap is open after the salvage: {revocations:?}");
-    let set = world.get_endpoint(NodeId(0)).node.cluster.get_set(SetId(0));
-    let bucket: BucketRecord = gateway.read_record(&set, &"masters".to_owned()).await?;
-    let status = bucket.get_final_settings().context("the bucket is absent")?.versioning.status;
-    ensure!(status != VersioningStatus::Enabled, "the bucket has versioning after the salvage");
+    let (world, key) = (workload.world, &workload.keys[0].name);
+    workload.put_version(false).await?;
+    expand_cluster(world, Duration::ZERO).await;
+    let old_drives = &copy_first_drives(world).await;
+    replace_first_set(world).await;
+    let (paused_node, other_node) = (world.sets[1].get_node(0), world.sets[1].get_node(1));
+    let (rule, pause) = drop_imports(workload, paused_node, is_paused_step);
+    let mut paused_reset = pin!(reset_first_set_from(world, paused_node, old_drives));
+    ensure!(
+        pause.run_until_cancelled(&mut paused_reset).await.is_none(),
+        "the reset has imported nothing"
+    );
+    world.network.rules.add_rule(move |message| {
+        let is_lost = message.get_envelope().method == ExchangeRetirements::METHOD
+            && [message.sender, message.receiver].contains(&paused_node);
+        is_lost.then_some(Disruptions { request: Disruption::Loss, ..Default::default() })
+    });
+
+    reset_first_set(world, other_node).await?;
+    let gateway = world.get_endpoint(other_node).node.gateway.clone();
+    match change {
+        LaterChange::DeleteKey => {
+            _ = gateway.delete_object(key, &DeleteRequest::default(), None).await?
+        }
+        LaterChange::RecreateBucket => {
+            gateway.delete_bucket(&key.bucket, None).await?;
+            gateway.create_bucket(&key.bucket, "admin").await?;
+        }
+    }
+    let known = world.get_endpoint(paused_node).node.cluster.get_retirements();
+    ensure!(known.is_pending(SetId(0)), "the paused node has learned that the set serves");
+    world.network.rules.remove_rule(rule);
+    _ = paused_reset.await;
+    ensure!(
+        !gateway.locate_key(key).await?.1.has_versions(),
+        "the paused reset has revived the key"
+    );
     Ok(())
 }
 
 #[test]
-fn set_that_has_not_joined_confirms_no_record() -> Result<()> {
+fn set_that_has_not_joined_proves_no_record() -> Result<()> {
     run_test(1, &[(12, 1); 2], async |workload| {
         let world = workload.world;
         drop_calls(world, |_, call| {
@@ -165,7 +228,7 @@ fn set_that_has_not_joined_confirms_no_record() -> Result<()> {
         expand_cluster(world, Duration::ZERO).await;
         sleep(SETTLING_TIME).await;
         replace_first_set(world).await;
-        check_reset_opens_gap(world, world.sets[1].get_node(0)).await
+        check_reset_is_refused(world, world.sets[1].get_node(0)).await
     })
 }
 
@@ -208,7 +271,11 @@ async fn retire_with_unreadable_file(
     workload.put_version(false).await?;
     sleep(SETTLING_TIME).await;
     replace_first_drives(world, SET_SIZE - survivor_count).await;
-    drop_calls(world, |_, call| call.method == FindOldDisks::METHOD);
+    let has_retired_disks = AtomicBool::new(false);
+    drop_calls(world, move |_, call| {
+        has_retired_disks.fetch_or(call.method == RetireDisk::METHOD, Relaxed)
+            && call.method == FindOldDisks::METHOD
+    });
     ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
     world.network.rules.clear_rules();
     let mut paths = survivor.list_files().into_keys();
@@ -218,8 +285,8 @@ async fn retire_with_unreadable_file(
     Ok(())
 }
 
-async fn check_reset_restores_key(workload: &Workload<'_>) -> Result<()> {
-    reset_first_set(workload.world, NodeId(0)).await?;
+async fn check_reset_imports_key(workload: &Workload<'_>, mounted: &[MountedDrive]) -> Result<()> {
+    reset_first_set_from(workload.world, NodeId(0), mounted).await?;
     let gateway = workload.world.get_endpoint(NodeId(0)).node.gateway.clone();
     let (_, record) = gateway.locate_key(&workload.keys[0].name).await?;
     ensure!(record.has_versions(), "the key is absent after the reset");
@@ -242,7 +309,8 @@ async fn check_power_failures(workload: &Workload<'_>, has_label: bool) -> Resul
     let (world, member) = (workload.world, SET_SIZE - 1);
     let (survivor, disk) = (&world.sets[0].drives[member], world.sets[0].disks[member]);
     ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload has failed");
-    sleep(SETTLING_TIME).await;
+    // The survivor is the fourth database.
+    let mounted = &copy_first_drives(world).await[..3];
     if !has_label {
         survivor.remove_path("label");
     }
@@ -265,7 +333,7 @@ async fn check_power_failures(workload: &Workload<'_>, has_label: bool) -> Resul
                 }
                 is_retirement && !is_delivered
             });
-            interruption.run_until_cancelled(reset_first_set(world, NodeId(0))).await;
+            interruption.run_until_cancelled(reset_first_set_from(world, NodeId(0), mounted)).await;
             sleep(Duration::from_secs(1)).await;
             world.network.rules.clear_rules();
             ensure!(!world.is_alive(disk.node), "the node has not crashed at step={step}");
@@ -281,7 +349,7 @@ async fn check_power_failures(workload: &Workload<'_>, has_label: bool) -> Resul
             replace_first_drives(world, member).await;
 
             let case = format!("step={step}, survival_probability={survival_probability}");
-            check_reset_restores_key(workload).await.context(case.clone())?;
+            check_reset_imports_key(workload, mounted).await.context(case.clone())?;
             let files = survivor.list_files();
             let mut directories = files.keys().filter_map(|path| path.strip_suffix("/label"));
             ensure!(
@@ -306,15 +374,15 @@ fn power_failure_during_a_retirement_hides_no_file_of_an_unlabelled_disk() -> Re
 }
 
 #[test]
-fn reset_waits_for_the_database_of_its_only_survivor() -> Result<()> {
+fn reset_waits_for_the_database_of_its_fourth_survivor() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         let world = workload.world;
-        retire_with_unreadable_file(workload, 1, "registers.redb").await?;
+        retire_with_unreadable_file(workload, 4, "registers.redb").await?;
         let result = reset_first_set(world, NodeId(0)).await;
         let names_disk = result.as_ref().is_err_and(|it| it.to_string().contains("node11/disk0"));
         ensure!(names_disk, "the reset has returned {result:?}, expected an error of node11/disk0");
         world.sets[0].drives[SET_SIZE - 1].change_faults(|it| it.unreadable_directory = None);
-        check_reset_restores_key(workload).await
+        check_reset_imports_key(workload, &[]).await
     })
 }
 
@@ -322,15 +390,15 @@ fn reset_waits_for_the_database_of_its_only_survivor() -> Result<()> {
 fn reset_skips_an_unreadable_database_beside_four_readable_ones() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
         retire_with_unreadable_file(workload, 5, "registers.redb").await?;
-        check_reset_restores_key(workload).await
+        check_reset_imports_key(workload, &[]).await
     })
 }
 
 #[test]
 fn reset_uses_the_records_of_a_survivor_with_an_unreadable_label() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        retire_with_unreadable_file(workload, 1, "label").await?;
-        check_reset_restores_key(workload).await
+        retire_with_unreadable_file(workload, 4, "label").await?;
+        check_reset_imports_key(workload, &[]).await
     })
 }
 
@@ -341,7 +409,8 @@ fn salvage_reports_read_errors_that_begin_after_its_listing() -> Result<()> {
         workload.put_version(false).await?;
         let old_drives = copy_first_drives(world).await;
         replace_and_reset_first_set(world).await?;
-        let node = world.get_endpoint(NodeId(0)).node.administration.clone();
+        let endpoint = world.get_endpoint(NodeId(0));
+        let (node, admission) = (&endpoint.node.administration, endpoint.admission.get_admission());
         let source =
             &node.find_salvage_sources(&mount_drives(world, &old_drives)).await?.sources[0];
         // The node closes the idle databases meanwhile.
@@ -349,9 +418,9 @@ fn salvage_reports_read_errors_that_begin_after_its_listing() -> Result<()> {
         for (_, drive) in &old_drives {
             drive.change_faults(|it| it.unreadable_directory = Some("registers.redb".into()));
         }
-        ensure!(node.salvage_records(source).await?.is_some(), "salvage_records reports no error");
-        let result = node.salvage_key(source, &workload.keys[0].name).await;
-        ensure!(result.is_err(), "salvage_key has returned {result:?}");
+        let result = node.salvage_key(source, &workload.keys[0].name, true, admission).await;
+        let has_error = result.as_ref().map_or(true, |entries| entries[0].error.is_some());
+        ensure!(has_error, "salvage_key has returned {result:?}");
         Ok(())
     })
 }
@@ -366,9 +435,10 @@ fn reset_through_a_node_with_a_wrong_clock_outranks_the_forgotten_generation() -
         };
         for offset_ms in [-DAY_MS, DAY_MS, 0] {
             let forgotten = get_generation();
+            let old_drives = copy_first_drives(world).await;
             replace_first_set(world).await;
             world.set_wrong_clock(NodeId(0), offset_ms);
-            reset_first_set(world, NodeId(0)).await?;
+            reset_first_set_from(world, NodeId(0), &old_drives).await?;
             ensure!(get_generation() > forgotten, "a lower generation with offset_ms={offset_ms}");
         }
         Ok(())

@@ -76,7 +76,7 @@ fn refused_reset_does_not_end_the_upgrade() -> Result<()> {
     interrupt_upgrade(11, async |world, upgraded_nodes, old_nodes| {
         world.kill_node(old_nodes[0]);
         let administration = world.get_endpoint(upgraded_nodes[0]).node.administration.clone();
-        assert!(administration.reset_set(SetId(17), "admin").await.is_err());
+        assert!(administration.reset_sets(&[SetId(17)].into(), &[]).await.is_err());
     })
 }
 

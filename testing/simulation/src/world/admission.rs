@@ -69,6 +69,11 @@ impl CheckedAdmission {
         }
     }
 
+    /// Returns the queue for bodies that are not checked.
+    pub fn get_admission(&self) -> &Admission {
+        &self.admission
+    }
+
     pub fn get_status(&self) -> AdmissionStatus {
         self.admission.get_status()
     }

@@ -9,7 +9,6 @@ use crate::admin::status::list_disks;
 
 /// Replaces the problem of a set that does not answer.
 pub fn find_pending_reset(set: &SetStatus) -> Option<Problem> {
-    // An intact set that a reset has overlooked waits too.
     let cause = "it does not serve until its own reset or that of another set has finished";
     let next_step = "Start all nodes, and reset any other lost set. If `barrow admin reset-set` has \
                      failed for a set, repeat it for that one.";
@@ -29,7 +28,7 @@ pub fn find_retired_disk(disk: &DiskStatus) -> Option<Problem> {
 pub fn list_retired_data(cluster: &ClusterStatus) -> impl Iterator<Item = Problem> {
     cluster.sets.iter().filter(|set| !set.is_reset_pending).filter_map(|set| {
         let count =
-            list_disks(cluster).filter(|it| it.set == set.set && it.has_retired_data).count();
+            list_disks(cluster).filter(|disk| disk.set == set.set && disk.has_retired_data).count();
         let cause = format!("disks that keep data from before its reset: {count}");
         let next_step = "Run `barrow admin salvage` with the old disks. Afterwards \
                          `barrow admin erase-retired` frees the space.";
@@ -39,13 +38,13 @@ pub fn list_retired_data(cluster: &ClusterStatus) -> impl Iterator<Item = Proble
 }
 
 pub fn find_unconfirmed_records(status: &ConfigurationStatus) -> Option<Problem> {
-    let cause = "a reset may have lost revocations and changes of buckets";
+    let cause = "a reset by release 0.4.0 may have lost revocations and changes of buckets";
     let (severity, cause) = match escape_name(&status.suspended_keys.join(", ")) {
         keys if keys.is_empty() => (Notice, cause.to_owned()),
         keys => (Critical, format!("{cause}, so these keys are suspended: {keys}")),
     };
-    let next_step = "Run `barrow admin salvage` with 8 old disks. Without those, revoke leaked keys \
-                     again, correct the buckets' settings, and run `barrow admin confirm-records`.";
+    let next_step = "Revoke leaked keys again, correct the buckets' settings, and run \
+                     `barrow admin salvage --end-suspension`.";
     let problem = Problem::new(severity, "cluster records", "unconfirmed", cause, next_step);
     status.has_unconfirmed_records.then_some(problem)
 }

@@ -8,6 +8,5 @@ mod clocks;
 mod disks;
 mod keys;
 mod old_disks;
-mod overlooked_sets;
 mod parts;
 mod reports;

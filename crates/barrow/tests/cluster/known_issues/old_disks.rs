@@ -10,8 +10,7 @@ use barrow_types::SetId;
 use crate::lost_objects::reset_set;
 use crate::lost_sets::{LOST_SET, Site};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
-use crate::salvage::{replace_disks, run_salvage};
-use crate::salvage_order::{reset_with_stopped_survivors, stop_survivors};
+use crate::salvage::replace_disks;
 use crate::{BUCKET, start_cluster, wait_for_answer};
 
 async fn snapshot_disks(cluster: &Cluster, nodes: Range<usize>) -> Result<Vec<DiskSnapshot>> {
@@ -116,46 +115,4 @@ async fn find_plain_bucket_after_reset_of_home() -> Result<bool> {
 #[should_panic(expected = "known issue")]
 async fn plain_bucket_outlives_the_only_set_that_had_it() {
     assert!(find_plain_bucket_after_reset_of_home().await.unwrap(), "known issue: it is absent");
-}
-
-async fn read_deleted_key_after_salvages_in_order() -> Result<bool> {
-    let (cluster, _) = &start_cluster().await?;
-    let client = cluster.create_node_client(0);
-    stop_survivors(cluster).await?;
-    client.put_object(BUCKET, "master", "content").await?;
-    let first_disks = reset_with_stopped_survivors(cluster, "first").await?;
-    stop_survivors(cluster).await?;
-    client.delete_version(BUCKET, "master", "null").await?;
-    let second_disks = reset_with_stopped_survivors(cluster, "second").await?;
-    for old_disks in [first_disks, second_disks] {
-        run_salvage(cluster, &old_disks, "--yes").await?;
-    }
-    read_existence(cluster, 0).await
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn salvage_of_a_later_generation_removes_a_deleted_null_version() {
-    assert!(!read_deleted_key_after_salvages_in_order().await.unwrap(), "known issue: it exists");
-}
-
-async fn read_deleted_key_after_salvage_without_survivors() -> Result<bool> {
-    let (cluster, client) = &start_cluster().await?;
-    client.put_object(BUCKET, "master", "content").await?;
-    cluster.wait_until_healthy().await?;
-    cluster.kill_nodes(9..12).await?;
-    cluster.create_node_client(0).delete_object(BUCKET, "master").await?;
-    let old_disks = replace_disks(cluster, 0..9, "old").await?;
-    cluster.start_nodes(9..12).await?;
-    reset_set(cluster).await?;
-    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
-    run_salvage(cluster, &old_disks, "--yes").await?;
-    read_existence(cluster, 0).await
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn salvage_repeats_a_missed_deletion_after_the_survivors_are_erased() {
-    let exists = read_deleted_key_after_salvage_without_survivors().await.unwrap();
-    assert!(!exists, "known issue: the key exists");
 }

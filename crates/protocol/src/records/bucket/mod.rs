@@ -3,7 +3,6 @@
 mod copy;
 mod cors;
 mod lifecycle;
-mod restoration;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -167,10 +166,6 @@ impl BucketRecord {
         self.changed_name.as_deref()
     }
 
-    pub fn get_deleted_generations(&self) -> Option<&RangeInclusive<BucketGeneration>> {
-        self.deleted_generations.as_ref()
-    }
-
     /// Returns the final answer to `invocation`, if the log still has it.
     pub fn find_answer(&self, invocation: Invocation) -> Option<Result<(), BucketError>> {
         self.invocations.find_entry(invocation).copied()
@@ -200,7 +195,7 @@ impl BucketRecord {
     /// Makes the record later than every value that a retired predecessor of the home has issued.
     /// One may still be on an old disk or in a delayed message, and may have cancelled a prepared
     /// deletion, which therefore starts again. The home does this after a creation, and before any
-    /// other change. A record without a bucket stays as it is, so that an old disk can restore one.
+    /// other change. A record without a bucket stays as it is.
     pub fn supersede_retired_homes(&mut self, home_generation: SetGeneration) {
         if self.home_generation < home_generation && self.bucket.is_some() {
             self.home_generation = home_generation;

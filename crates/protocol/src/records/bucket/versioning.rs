@@ -75,20 +75,6 @@ impl BucketSettings {
         Ok(())
     }
 
-    /// Adopts the versioning and the object lock of `old` where these settings never had any.
-    /// Returns whether that has changed them.
-    pub fn restore_protection(&mut self, old: &Self) -> bool {
-        let lacks_lock = self.object_lock.is_none() && old.object_lock.is_some();
-        let lacks_versioning = self.versioning == Versioning::default()
-            && old.versioning.status != VersioningStatus::Unversioned;
-        if lacks_lock || lacks_versioning {
-            self.versioning =
-                Versioning { revision: self.versioning.revision + 1, ..old.versioning };
-            self.object_lock = old.object_lock;
-        }
-        lacks_lock || lacks_versioning
-    }
-
     /// Object lock can never be disabled again.
     pub fn set_object_lock(&mut self, settings: ObjectLockSettings) -> Result<(), BucketError> {
         if self.versioning.status != VersioningStatus::Enabled {

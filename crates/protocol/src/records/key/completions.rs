@@ -25,10 +25,6 @@ pub(super) struct LoggedCompletion {
 pub(super) struct CompletionLog(VecDeque<(LoggedCompletion, Timestamp)>);
 
 impl CompletionLog {
-    pub fn has_upload(&self, id: UploadId) -> bool {
-        self.0.iter().any(|(entry, _)| entry.id == id)
-    }
-
     pub fn find_object(&self, id: UploadId, digest: PartListDigest) -> Option<&PublishedObject> {
         let mut entries = self.0.iter().map(|(entry, _)| entry);
         entries.find(|entry| entry.id == id && entry.digest == digest).map(|entry| &entry.object)

@@ -3,7 +3,6 @@
 use barrow_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
-use super::change_log::VersionChange;
 use super::history::ArchiveView;
 use super::{CompletionEpoch, KeyError, KeyRecord};
 use crate::records::bucket::VersioningStatus;
@@ -95,22 +94,15 @@ impl KeyRecord {
         let target = self.find_version(request.version, view)?;
         self.check_expectation(request, target.as_ref(), policy, view)?;
         let status = self.adopt_policy(policy);
-        // After a reset, a bucket without versioning can have versions and delete markers.
+        // After a reset by an earlier release, a bucket without versioning can have versions and delete markers.
         let keeps_versions = status != VersioningStatus::Unversioned
             || self.current.is_some_and(|label| !label.is_null || self.object.is_none())
             || self.history.as_ref().is_some_and(|history| history.may_have_noncurrent());
-        // A rule judges one version, which outdated survivors may have supplied, and not its key.
-        let expired = request.expected.map(|it| it.label);
-        let expired = expired.filter(|&label| !self.is_written_since_reset(label));
         if request.version.is_none() && keeps_versions {
             self.check_null_version(&request.conditions, policy)?;
-            return self.add_delete_marker(policy, confirmed, expired);
-        }
-        if request.version.is_none() && expired.is_none() {
-            self.log_unversioned_deletion();
+            return self.add_delete_marker(policy, confirmed);
         }
         let Some(Version { label, replaced, object }) = target else {
-            self.log_deletion(request.version.unwrap_or(VersionId::Null));
             return Ok(Deletion { version: request.version, is_delete_marker: false });
         };
         let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
@@ -118,22 +110,6 @@ impl KeyRecord {
         match &mut self.history {
             Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
             _ => self.remove_current(label, view)?,
-        }
-        match (expired, request.version) {
-            (Some(_), _) if replaced.is_some() => {
-                self.log_restored_change(label, VersionChange::NoncurrentExpiry);
-            }
-            (Some(_), _) => self.log_restored_change(label, VersionChange::Expiry),
-            (None, None) => self.log_deletion(VersionId::Null),
-            (None, Some(id)) => {
-                self.log_restored_change(label, VersionChange::Deletion);
-                if id == VersionId::Null {
-                    self.log_deletion(id);
-                }
-            }
-        }
-        if request.expected.is_some_and(|expected| expected.must_be_only_version) {
-            self.log_expired_marker(label);
         }
         Ok(Deletion { version: request.version, is_delete_marker: object.is_none() })
     }
@@ -174,12 +150,10 @@ impl KeyRecord {
         }
     }
 
-    /// `expired` is the current version, if that is from before a reset and a rule expires it.
     fn add_delete_marker(
         &mut self,
         policy: &WritePolicy,
         confirmed: Option<(UploadId, CompletionEpoch)>,
-        expired: Option<VersionLabel>,
     ) -> Result<Deletion, KeyError> {
         let is_confirmed = confirmed.is_some_and(|(id, epoch)| {
             self.find_upload(id).is_some_and(|upload| upload.get_running_epoch() == Some(epoch))
@@ -190,21 +164,7 @@ impl KeyRecord {
         self.last_upload_number += 1;
         // The nonce keeps the id from repeating after the reset of a set.
         let upload = UploadId { number: self.last_upload_number, nonce: policy.now.0 };
-        let changes = expired.and_then(|_| self.changes.clone());
-        let mut label = self.add_version(upload, None, policy);
-        if let Some((expired, changes)) = expired.zip(changes) {
-            // The marker is no client's write, and must not hide a later version that a salvage adds.
-            if !changes.list_entries().any(|entry| entry.has_sequence(expired.sequence + 1)) {
-                label.sequence = expired.sequence + 1;
-                (self.current, self.changes) = (Some(label), Some(changes));
-            }
-            let change = if label.is_null && expired.is_null {
-                VersionChange::Expiry
-            } else {
-                VersionChange::ExpiryMarker
-            };
-            self.log_restored_change(expired, change);
-        }
+        let label = self.add_version(upload, None, policy);
         Ok(Deletion { version: Some(label.get_version_id()), is_delete_marker: true })
     }
 

@@ -22,7 +22,7 @@ impl KeyRecord {
         self.check_uploads(previous)?;
         self.check_counters(previous)?;
         self.check_current_version(previous)?;
-        // The versions of an abandoned key, even locked ones, have moved to another set.
+        // A contested record is only a copy, so even its locked versions can be dropped.
         let is_abandoned = matches!(self.get_ownership(), Ownership::Released(_))
             && self.restoration_count > previous.restoration_count;
         if is_abandoned { Ok(()) } else { self.check_held_versions(previous) }
@@ -87,10 +87,7 @@ impl KeyRecord {
             return Ok(());
         };
         if self.restoration_count > previous.restoration_count {
-            return require_invariant(
-                !previous.current.is_some_and(|it| previous.is_written_since_reset(it)),
-                "a version of a retired set replaces no later write",
-            );
+            return require_invariant(previous.current.is_none(), "an import replaces no version");
         }
         let upload = previous.find_upload(label.upload);
         let is_restored = self.history.as_ref().is_some_and(|history| history.is_current_restored);

@@ -10,15 +10,14 @@
 //! object and the uploads unchanged.
 
 mod change_log;
-mod change_pages;
 mod completions;
 mod dates;
 mod deletion;
 mod extension;
 mod history;
+mod import;
 mod invariants;
 mod ownership;
-mod restoration;
 mod signing_order;
 mod unflushed;
 mod upload;
@@ -38,16 +37,15 @@ use barrow_types::{
 use serde::{Deserialize, Serialize};
 
 use self::change_log::ChangeLog;
-pub use self::change_pages::{CHANGE_PAGE_SCOPE, ChangePage};
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
 pub use self::history::ArchiveView;
 use self::history::History;
+pub use self::import::{ImportTarget, RetiredVersion};
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
-pub use self::restoration::{RetiredVersion, VersionPresence};
 pub use self::signing_order::{Delivery, RequestTimes, SIGNING_RESOLUTION};
 use self::unflushed::CommitTime;
 pub use self::upload::*;
@@ -150,9 +148,9 @@ pub struct KeyRecord {
     removed_modified: Option<Timestamp>,
     /// Of the updates whose flush has failed, in ascending revision.
     commit_times: Vec<CommitTime>,
-    /// `None` until the key has been on the successor of a retired set.
+    /// See [`Self::mark_changed`].
     changes: Option<Box<ChangeLog>>,
-    /// Rises when the restoration of a version from a retired set begins, and when it ends.
+    /// Rises with each step of an import from a retired set.
     restoration_count: u64,
     extension: Extension,
     #[serde(skip)]

@@ -13,18 +13,19 @@
 //! Anyone may finish a step, but only from a value that 9 members have accepted. A set stops being
 //! the owner only by a swap of its own record, so that record is authoritative without the home.
 
-use barrow_types::{ObjectKey, SetId, Timestamp, UploadId};
+use barrow_types::{ObjectKey, SetGeneration, SetId, Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
+use super::KeyRecord;
 use super::signing_order::SigningOrder;
-use super::{ChangeLog, KeyRecord};
 use crate::records::invocations::InvocationLog;
 
 /// Identifies one period of ownership. It is random, so it does not repeat after a set is reset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
-/// Marks the record of an overlooked set whose merge has failed. Another set may own the key too.
+/// Release 0.4.0 gave this to the record of a set that a reset had overlooked, if it could not move
+/// all versions to the set on which clients had used the key since.
 const CONTESTED_OWNERSHIP: Ownership = Ownership::Owned(Generation(u32::MAX as u64));
 
 /// The home's pointer to another set.
@@ -32,6 +33,13 @@ const CONTESTED_OWNERSHIP: Ownership = Ownership::Owned(Generation(u32::MAX as u
 pub struct Forward {
     pub set: SetId,
     pub generation: Generation,
+}
+
+impl Forward {
+    /// Returns whether it points to a [contested](KeyRecord::is_contested) record.
+    pub fn is_contested(&self) -> bool {
+        Ownership::Owned(self.generation) == CONTESTED_OWNERSHIP
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,7 +96,6 @@ impl TransferredState {
 pub struct Handover {
     pub forward: Forward,
     state: TransferredState,
-    changes: Option<Box<ChangeLog>>,
 }
 
 /// Proves that the set of a forward does not own the key in that generation, and never will.
@@ -97,8 +104,6 @@ pub struct Release {
     forward: Forward,
     /// `None` if the set never adopted the key, so that the home's state is still the latest.
     state: Option<TransferredState>,
-    /// A successor passes this on even if it never adopted the key.
-    changes: Option<Box<ChangeLog>>,
 }
 
 /// The state from which the home may give a key another owner.
@@ -125,11 +130,7 @@ impl KeyRecord {
 
     pub fn get_handover(&self) -> Option<Handover> {
         let Ownership::Forwarded(forward) = self.get_ownership() else { return None };
-        Some(Handover {
-            forward,
-            state: TransferredState::from_record(self),
-            changes: self.changes.clone(),
-        })
+        Some(Handover { forward, state: TransferredState::from_record(self) })
     }
 
     /// Returns the key's home if that is another set, and this set owns the key or may adopt it.
@@ -167,7 +168,7 @@ impl KeyRecord {
         self.placement.invitation = None;
         let was_adopted = self.get_ownership() == Ownership::Released(generation);
         let state = was_adopted.then(|| TransferredState::from_record(self));
-        Some(Release { forward, state, changes: self.changes.clone() })
+        Some(Release { forward, state })
     }
 
     /// Forwards the key to `target`, or takes it back if that is `None`. Returns false, without a
@@ -180,13 +181,12 @@ impl KeyRecord {
             {
                 current
             }
-            Transfer::FromOtherSet(Release { forward, state, changes })
+            Transfer::FromOtherSet(Release { forward, state })
                 if current == Ownership::Forwarded(*forward) =>
             {
                 if let Some(state) = state {
                     state.update_record(self);
                 }
-                self.merge_changes(changes.as_deref());
                 Ownership::Owned(forward.generation)
             }
             _ => return false,
@@ -196,11 +196,10 @@ impl KeyRecord {
     }
 
     /// Makes the set of `handover` the owner, if its invitation for that generation still stands.
-    pub fn adopt_key(&mut self, Handover { forward, state, changes }: &Handover) {
+    pub fn adopt_key(&mut self, Handover { forward, state }: &Handover) {
         if self.placement.invitation.take_if(|it| *it == forward.generation).is_some() {
             self.placement.ownership = Ownership::Owned(forward.generation);
             state.update_record(self);
-            self.merge_changes(changes.as_deref());
             let base_number = UploadId::get_base_number(forward.set);
             self.last_upload_number = self.last_upload_number.max(base_number);
         }
@@ -223,27 +222,12 @@ impl KeyRecord {
         }
     }
 
-    /// Keeps [`Self::restore_forward`] from pointing this home to the set that has `claim`.
-    pub fn exclude_forward(&mut self, claim: &Self) {
-        if self.get_ownership() == Ownership::Initial {
-            self.placement.ownership = claim.get_ownership();
-        }
-    }
-
     /// Returns whether requests may use this record only if the key's home forwards to it.
     pub fn is_contested(&self) -> bool {
         self.get_ownership() == CONTESTED_OWNERSHIP && self.placement.home.is_some()
     }
 
-    /// Keeps the versions of `claim`, an earlier value of this record, but ends its uploads.
-    pub fn mark_contested(&mut self, claim: &Self) {
-        if self.get_ownership() == claim.get_ownership() {
-            self.placement.ownership = CONTESTED_OWNERSHIP;
-            claim.uploads.iter().for_each(|upload| _ = self.abort_upload(upload.id));
-        }
-    }
-
-    /// Ends the ownership of a set that a reset has overlooked, and drops its uploads and versions.
+    /// Ends the ownership of a contested record, and drops its uploads and versions.
     pub fn abandon_key(&mut self) {
         let Ownership::Owned(generation) = self.get_ownership() else { return };
         self.placement.ownership = Ownership::Released(generation);
@@ -271,5 +255,18 @@ impl KeyRecord {
             None => Transfer::FromHome(Ownership::Initial),
         };
         Some((transfer, self.invite_key(key, home, generation)?))
+    }
+
+    /// Step 3 of that transfer, on a home that has `generation`. A new home that has changed keeps
+    /// the key, because a client may have deleted it there.
+    pub fn transfer_lost_key(
+        &mut self,
+        transfer: &Transfer,
+        target: Forward,
+        generation: SetGeneration,
+    ) {
+        if !matches!(transfer, Transfer::FromHome(_)) || !self.has_changed_in(generation) {
+            self.transfer_key(transfer, Some(target));
+        }
     }
 }

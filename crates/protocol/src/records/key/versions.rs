@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
 use serde::Serialize;
 
-use super::change_log::VersionChange;
 use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
@@ -132,16 +131,11 @@ impl KeyRecord {
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
         let is_lock_changed = !matches!(change, AttributeChange::Tags(_));
-        if !is_lock_changed {
-            self.log_restored_change(label, VersionChange::Tagging);
-        } else if !self.is_written_since_reset(label) {
-            self.log_lock_change();
-        }
         self.store_changed_version(version, is_lock_changed);
         Ok(label)
     }
 
-    pub(super) fn store_changed_version(&mut self, version: Version, is_lock_changed: bool) {
+    fn store_changed_version(&mut self, version: Version, is_lock_changed: bool) {
         match &mut self.history {
             Some(history) if version.replaced.is_some() => {
                 history.lock_change_count += u64::from(is_lock_changed);
@@ -191,15 +185,10 @@ impl KeyRecord {
         policy: &WritePolicy,
     ) -> VersionLabel {
         let status = self.adopt_policy(policy);
-        if let Some(null) = self.find_null_label().filter(|_| status == VersioningStatus::Suspended)
-        {
-            self.log_restored_change(null, VersionChange::Deletion);
-        }
         let is_null = status != VersioningStatus::Enabled;
         let modified = self.assign_date(initiated, policy);
         let previous = self.take_current();
-        let (sequence, published) =
-            (self.compute_min_sequence(policy.now), policy.get_latest_time());
+        let (sequence, published) = (policy.now.0, policy.get_latest_time());
         let mut label = VersionLabel { upload, sequence, is_null, modified, published };
         if let Some(history) = &mut self.history {
             if let Some(null) = history.null_label.filter(|_| is_null) {
@@ -218,7 +207,6 @@ impl KeyRecord {
             history.last_sequence = history.last_sequence.max(sequence) + 1;
             label.sequence = history.last_sequence;
         }
-        self.log_write(label);
         *self.current.insert(label)
     }
 
@@ -261,6 +249,10 @@ impl KeyRecord {
             }
             (status, _) => status,
         }
+    }
+
+    pub(super) fn find_null_label(&self) -> Option<VersionLabel> {
+        self.current.filter(|label| label.is_null).or_else(|| self.history.as_ref()?.null_label)
     }
 
     fn find_update(&self, id: UploadId) -> Option<&VersionUpdate> {

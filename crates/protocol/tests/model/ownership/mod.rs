@@ -40,7 +40,8 @@ enum Defect {
     ClaimsNotVerified,
     ForwardNotRenewed,
     ForwardReplacesAnyRecord,
-    ChangesNotLogged,
+    ChangesNotMarked,
+    TransferIgnoresChanges,
 }
 
 #[test]
@@ -104,21 +105,35 @@ fn reset_of_the_home_or_the_owner_leaves_one_owner() {
 }
 
 #[test]
-fn neither_a_late_reset_nor_a_salvage_undoes_a_write_or_deletion() {
-    for (set, salvages) in [(HOME, false), (A, false), (HOME, true), (A, true)] {
+fn late_reset_undoes_no_write_or_deletion() {
+    for (set, first_reset_omits_key) in [(HOME, false), (A, false), (HOME, true), (A, true)] {
         let first_write = if set == HOME { Write::ChangeHome } else { Write::Locate(A) };
         let mut writes = vec![first_write, Write::Locate(B)];
-        writes.extend(salvages.then_some(Write::ChangeHome));
+        writes.extend(first_reset_omits_key.then_some(Write::ChangeHome));
         let scenario = Scenario {
             writes,
             publishes: true,
             copied_set: Some(set),
-            reset_count: if salvages { 1 } else { 2 },
-            salvages,
+            reset_count: 2,
+            first_reset_omits_key,
             ..Scenario::default()
         };
-        scenario.check_protocol(salvages.then_some(Defect::ChangesNotLogged).as_slice());
+        scenario.check_protocol(&[Defect::ChangesNotMarked]);
     }
+}
+
+#[test]
+fn late_reset_of_both_the_home_and_the_owner_undoes_no_write_or_deletion() {
+    let scenario = Scenario {
+        writes: vec![Write::Locate(A), Write::Locate(B), Write::ChangeHome],
+        publishes: true,
+        copied_set: Some(A),
+        loses_home_too: true,
+        reset_count: 2,
+        first_reset_omits_key: true,
+        ..Scenario::default()
+    };
+    scenario.check_protocol(&[Defect::ChangesNotMarked, Defect::TransferIgnoresChanges]);
 }
 
 #[derive(Clone, Default)]
@@ -134,8 +149,9 @@ struct Scenario {
     copied_set: Option<Set>,
     /// How many resets run at once. Unless this is 0, `copied_set` is lost.
     reset_count: usize,
-    /// Whether the old disks are found only after the reset.
-    salvages: bool,
+    loses_home_too: bool,
+    /// Whether only the second reset has the old disks, or space for the key.
+    first_reset_omits_key: bool,
     defect: Option<Defect>,
 }
 
@@ -172,7 +188,6 @@ enum Action {
     CopyRecord,
     LoseSet,
     Reset(usize),
-    Salvage(Set),
 }
 
 impl Scenario {
@@ -259,7 +274,6 @@ impl Scenario {
             }
             Action::LoseSet => self.lose_set(state)?,
             Action::Reset(index) => self.run_reset_step(state, index)?,
-            Action::Salvage(set) => self.restore_version(state, set)?,
         }
         state.is_changed_since_loss |= self.publishes
             && state.phase != Phase::BeforeLoss
@@ -275,9 +289,9 @@ impl Scenario {
         if !is_read(defect) {
             state.rollback.take_if(|(partial, _)| *partial == set);
         }
-        let is_successor = self.copied_set == Some(set) && state.phase == Phase::Active;
-        if is_successor && self.publishes && !self.has_defect(Defect::ChangesNotLogged) {
-            state.records[set].observe_generation(SUCCESSOR);
+        let is_successor = self.is_reset(set) && state.phase == Phase::Active;
+        if is_successor && self.publishes && !self.has_defect(Defect::ChangesNotMarked) {
+            state.records[set].mark_changed(SUCCESSOR);
         }
         (!self.is_lost(state, set)).then(|| &mut state.records[set])
     }
@@ -310,9 +324,6 @@ impl Model for Scenario {
         }
         actions.extend([Action::RollBack, Action::CopyRecord, Action::LoseSet]);
         actions.extend((0..state.resets.len()).map(Action::Reset));
-        if self.salvages && state.phase == Phase::Active {
-            actions.extend(SETS.map(Action::Salvage));
-        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {

@@ -1,11 +1,12 @@
-//! The loss of a set, and the steps of `restoration.rs` in `barrow-gateway`. Two resets fill the
-//! successor, and the slower one continues after its activation. Survivors have any earlier record.
+//! The loss of a set, and the steps of `import.rs` in `barrow-gateway`. Two resets fill the
+//! successor, and the slower one continues after its activation. The survivors have any earlier
+//! record, although a reset trusts them only if they have the last one.
 
 use barrow_protocol::records::{
-    ArchiveView, Forward, Generation, Handover, KeyRecord, Ownership, RetiredVersion, Transfer,
-    VersionPresence,
+    ArchiveView, Forward, Generation, Handover, ImportTarget, KeyRecord, Ownership, RetiredVersion,
+    Transfer,
 };
-use barrow_types::{ObjectKey, SetGeneration, SetId, Timestamp};
+use barrow_types::{NodeId, ObjectKey, SetGeneration, SetId, Timestamp};
 
 use super::requests::create_forward;
 use super::{A, B, Defect, HOME, Scenario, Set, State};
@@ -26,38 +27,56 @@ pub enum Reset {
     CancelInvitation(Set),
     RestoreForward(Forward),
     ReadHome,
-    Invite(Forward),
+    Invite(Option<Forward>),
     Transfer(Transfer, Forward),
     Adopt(Handover),
-    RestoreVersion,
+    ImportVersion,
     #[default]
     Ended,
 }
 
 impl Scenario {
+    pub(super) fn is_reset(&self, set: Set) -> bool {
+        self.copied_set == Some(set) || (set == HOME && self.loses_home_too)
+    }
+
     pub(super) fn is_lost(&self, state: &State, set: Set) -> bool {
-        self.copied_set == Some(set) && state.phase == Phase::Pending
+        self.is_reset(set) && state.phase == Phase::Pending
     }
 
     pub(super) fn lose_set(&self, state: &mut State) -> Option<()> {
         let lost =
             self.copied_set.filter(|_| self.reset_count > 0 && state.phase == Phase::BeforeLoss)?;
         let final_record = std::mem::take(&mut state.records[lost]);
-        // The 8 disks of a salvage have the final record.
         let is_final = *state.old_copy.as_ref()? == final_record;
-        (is_final || !self.salvages).then_some(())?;
-        let first_step = match lost {
+        (is_final || !self.first_reset_omits_key).then_some(())?;
+        if self.loses_home_too {
+            state.records[HOME] = KeyRecord::default();
+        }
+        let get_first_step = |index| match lost {
             HOME => Reset::CancelInvitation(A),
-            _ if self.salvages || state.old_copy.as_ref()?.is_empty() => Reset::RestoreVersion,
-            _ => Reset::ReadHome,
+            _ if self.loses_home_too => Reset::CancelInvitation(B),
+            _ => self.get_step_after_forwards(state, index),
         };
-        (state.phase, state.resets) = (Phase::Pending, vec![first_step; self.reset_count]);
+        (state.resets, state.phase) =
+            ((0..self.reset_count).map(get_first_step).collect(), Phase::Pending);
         Some(())
     }
 
+    fn imports_key(&self, state: &State, index: usize) -> bool {
+        let is_omitted = self.first_reset_omits_key && index == 0;
+        !is_omitted && state.old_copy.as_ref().is_some_and(|record| !record.is_empty())
+    }
+
+    fn get_step_after_forwards(&self, state: &State, index: usize) -> Reset {
+        let must_reclaim = self.copied_set == Some(A) && self.imports_key(state, index);
+        if must_reclaim { Reset::ReadHome } else { Reset::ImportVersion }
+    }
+
     pub(super) fn run_reset_step(&self, state: &mut State, index: usize) -> Option<()> {
+        let step_after_forwards = self.get_step_after_forwards(state, index);
         let step_after =
-            |set| if set == A { Reset::CancelInvitation(B) } else { Reset::RestoreVersion };
+            |set| if set == A { Reset::CancelInvitation(B) } else { step_after_forwards };
         let [home, successor, _] = &mut state.records;
         state.resets[index] = match state.resets.get(index)?.clone() {
             Reset::CancelInvitation(set) => {
@@ -80,39 +99,45 @@ impl Scenario {
             }
             Reset::ReadHome if self.has_defect(Defect::ClaimsNotVerified) => {
                 *successor = state.old_copy.clone()?;
-                Reset::RestoreVersion
+                Reset::ImportVersion
             }
             Reset::ReadHome => match home.get_ownership() {
                 Ownership::Forwarded(forward) if forward.set.0 as Set == A => {
-                    Reset::Invite(forward)
+                    Reset::Invite(Some(forward))
                 }
-                _ => Reset::RestoreVersion,
+                // The transfer checks that the home is empty and unchanged.
+                Ownership::Initial if self.loses_home_too => Reset::Invite(None),
+                _ => Reset::ImportVersion,
             },
             Reset::Invite(previous) => {
                 let generation = match self.has_defect(Defect::ForwardNotRenewed) {
-                    true => previous.generation,
+                    true => previous?.generation,
                     false => Generation(u64::MAX - index as u64),
                 };
                 let (key, home_id) = (ObjectKey::default(), SetId(HOME as u32));
-                match successor.invite_lost_key(&key, home_id, Some(previous), generation) {
+                match successor.invite_lost_key(&key, home_id, previous, generation) {
                     Some((transfer, it)) => Reset::Transfer(transfer, create_forward(A, it)),
-                    None => Reset::RestoreVersion,
+                    None => Reset::ImportVersion,
                 }
             }
             // A reset that loses a race starts again, as the other one does.
             Reset::Transfer(transfer, forward) => {
-                home.transfer_key(&transfer, Some(forward));
+                if self.has_defect(Defect::TransferIgnoresChanges) {
+                    home.transfer_key(&transfer, Some(forward));
+                } else {
+                    home.transfer_lost_key(&transfer, forward, SUCCESSOR);
+                }
                 home.get_handover()
                     .filter(|it| it.forward == forward)
                     .map_or(Reset::Ended, Reset::Adopt)
             }
             Reset::Adopt(handover) => {
                 successor.adopt_key(&handover);
-                if successor.is_owner(false) { Reset::RestoreVersion } else { Reset::Ended }
+                if successor.is_owner(false) { Reset::ImportVersion } else { Reset::Ended }
             }
-            Reset::RestoreVersion => {
-                if !self.salvages {
-                    self.restore_version(state, self.copied_set?);
+            Reset::ImportVersion => {
+                if self.imports_key(state, index) {
+                    self.import_version(state, self.copied_set?);
                 }
                 state.phase = Phase::Active;
                 Reset::Ended
@@ -122,19 +147,19 @@ impl Scenario {
         Some(())
     }
 
-    /// Restores the old disks' object on `set`, if that is the owner.
-    pub(super) fn restore_version(&self, state: &mut State, set: Set) -> Option<()> {
+    /// Imports the old disks' object on `set`, if that is the owner.
+    fn import_version(&self, state: &mut State, set: Set) -> Option<()> {
         let (old_record, view) = (state.old_copy.as_ref()?, &ArchiveView::default());
         let version =
             old_record.find_version(None, view).unwrap().filter(|_| state.is_owner(set))?;
-        let (retired, record) =
-            (RetiredVersion::new(version, old_record, &[]), &mut state.records[set]);
-        if self.copied_set == Some(set) || self.has_defect(Defect::ChangesNotLogged) {
-            record.observe_generation(SUCCESSOR);
-        }
-        let presence =
-            record.restore_version(&retired, SetId(set as u32), Timestamp(0).into(), view);
-        if presence == Ok(VersionPresence::Missing) {
+        let retired = RetiredVersion::new(version, old_record);
+        let previous_id = state.get_object_id(set);
+        let target =
+            ImportTarget { set: SetId(set as u32), generation: SUCCESSOR, now: Timestamp(0) };
+        let record = &mut state.records[set];
+        let upload = record.begin_import(&retired.key, target, u64::MAX, NodeId(0)).unwrap();
+        record.import_version(&retired, target, upload, view).unwrap();
+        if state.get_object_id(set) != previous_id {
             state.is_restored = true;
             state.has_wrong_answer |= state.is_changed_since_loss;
         }

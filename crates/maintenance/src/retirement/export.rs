@@ -1,0 +1,304 @@
+//! Copies a version that its key lacks to the export bucket, with ordinary uploads.
+//!
+//! The copy is named `objects/UPLOAD_ID`, because a key can already have the maximum length. The
+//! entry `index/UPLOAD_ID.json` says what it was. The entry is written last, so it marks a finished
+//! export. The copy has the same parts, and therefore the same ETag and checksum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use barrow_admission::{Admission, BodyOrigin};
+use barrow_config::EXPORT_BUCKET;
+use barrow_gateway::{
+    BodyRequest, BodySource, CompleteRequest, Gateway, ListedPart, OutageDeadlines, PutRequest,
+    UploadChecksum, WriteError,
+};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{BucketSettings, ETagPattern, Version, WriteConditions};
+use barrow_protocol::versions::SigningTime;
+use barrow_set_client::{Body, BodyError, DecodedBody, PartRequest};
+use barrow_types::version::Feature;
+use barrow_types::{
+    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, PartInfo, RegisterId, UploadId,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+
+use super::RetirementError;
+use super::files::{FileSearch, ObjectFiles, copy_parts_until};
+use super::old_files::OldFiles;
+use super::salvage::{Progress, SalvageState, Step};
+use crate::administration::Administration;
+
+/// The owner of the export bucket, and the creator of its uploads.
+const CREATOR: &str = "salvage";
+const CREATE_TIMEOUT: Duration = Duration::from_mins(1);
+
+/// The content of `index/UPLOAD_ID.json`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ExportIndexEntry {
+    /// The key of the copy in the export bucket.
+    pub object: String,
+    #[serde(flatten)]
+    pub key: ObjectKey,
+    pub version_id: String,
+    /// Whether it was the key's current version on the old disks.
+    pub is_latest: bool,
+    pub last_modified: String,
+    pub size: u64,
+}
+
+impl Administration {
+    /// Fails while a node may run a release that merges old records into keys, and that gives any
+    /// access key its rights in the export bucket.
+    pub(super) async fn require_export_version(&self) -> Result<(), RetirementError> {
+        if !self.cluster.versions.has_feature(Feature::SALVAGE_EXPORT) {
+            self.cluster.raise_version_on_all_nodes().await?;
+        }
+        Ok(())
+    }
+}
+
+/// The export of one version.
+pub(super) struct Export<'a> {
+    gateway: &'a Arc<Gateway>,
+    object: &'a ObjectInfo,
+    entry: ExportIndexEntry,
+    object_key: ObjectKey,
+    index_key: ObjectKey,
+}
+
+impl<'a> Export<'a> {
+    /// `object` is that of `version`.
+    pub fn new(
+        gateway: &'a Arc<Gateway>,
+        key: &ObjectKey,
+        version: &Version,
+        object: &'a ObjectInfo,
+    ) -> Self {
+        let object_key = ObjectKey::new(EXPORT_BUCKET, format!("objects/{}", object.upload_id));
+        let index_key = ObjectKey::new(EXPORT_BUCKET, format!("index/{}.json", object.upload_id));
+        let entry = ExportIndexEntry {
+            object: object_key.key.clone(),
+            key: key.clone(),
+            version_id: version.label.get_version_id().to_string(),
+            is_latest: version.replaced.is_none(),
+            last_modified: humantime::format_rfc3339_millis(object.modified.to_system_time())
+                .to_string(),
+            size: object.size,
+        };
+        Self { gateway, object, entry, object_key, index_key }
+    }
+
+    /// Copies the version if that `is_requested`. Without a `step`, it only determines the state.
+    pub async fn advance_copy(
+        &self,
+        old_files: &OldFiles<'_>,
+        is_requested: bool,
+        step: Option<&mut Step<'_>>,
+    ) -> Result<Progress, StoreError> {
+        let copy = self.read_object(&self.object_key).await?;
+        // An empty multipart object is copied with a PutObject, which gives it another ETag.
+        let has_copy = copy
+            .is_some_and(|copy| copy.etag == self.object.etag || copy.size + self.object.size == 0);
+        if has_copy && self.read_object(&self.index_key).await?.is_some() {
+            return Ok((SalvageState::Exported, 0));
+        } else if !is_requested {
+            return Ok((SalvageState::Absent, 0));
+        }
+        let set = &self.gateway.get_home_set(RegisterId::for_key(&self.object_key));
+        let files = match self.object.data {
+            ObjectData::Sharded { manifest, .. } if !has_copy => {
+                match ObjectFiles::find_old_files(old_files, set, manifest).await? {
+                    FileSearch::Recoverable(files) => Some(files),
+                    _ => return Ok((SalvageState::TooFewDisks, 0)),
+                }
+            }
+            _ => None,
+        };
+        let Some(step) = step else { return Ok((SalvageState::Exportable, self.object.size)) };
+
+        let (deadline, admission) = (step.begin_copy(), step.admission);
+        self.create_bucket().await?;
+        match (&files, &self.object.data) {
+            (Some(files), _) if self.object.etag.part_count.is_some() => {
+                if let Some(remaining_bytes) = self.upload_parts(files, admission, deadline).await?
+                {
+                    return Ok((SalvageState::Exportable, remaining_bytes));
+                }
+            }
+            (Some(files), _) => {
+                files.copy_body(&files.parts[0], |body| self.put_copy(body, admission)).await?
+            }
+            (None, ObjectData::Inline(content)) if !has_copy => {
+                let checksum =
+                    self.object.checksum.clone().filter(|_| self.object.etag.part_count.is_none());
+                let body =
+                    DecodedBody::from_content(content.clone(), checksum.map(|(_, value)| value));
+                self.put_copy(body, admission).await?
+            }
+            (None, _) => {}
+        }
+        self.put_index_entry(admission).await?;
+        Ok((SalvageState::Exported, 0))
+    }
+
+    async fn read_object(&self, key: &ObjectKey) -> Result<Option<ObjectInfo>, StoreError> {
+        Ok(self.gateway.locate_key(key).await?.1.into_object())
+    }
+
+    /// The bucket has object lock, so that the copies keep their retentions and legal holds.
+    async fn create_bucket(&self) -> Result<(), StoreError> {
+        match self.gateway.get_bucket(EXPORT_BUCKET).await {
+            Err(StoreError::NoSuchBucket) => {}
+            bucket => return bucket.map(drop),
+        }
+        let mut settings = BucketSettings::default();
+        settings.set_versioning(true)?;
+        settings.set_object_lock(Default::default())?;
+        self.gateway.create_bucket_with_settings(EXPORT_BUCKET, CREATOR, &settings).await.map(drop)
+    }
+
+    async fn put_copy(&self, body: DecodedBody, admission: &Admission) -> Result<(), StoreError> {
+        let request = PutRequest {
+            attributes: self.object.attributes.clone(),
+            conditions: require_absence(),
+            ..PutRequest::new(self.object_key.clone())
+        };
+        self.put_object(request, body, admission).await
+    }
+
+    async fn put_index_entry(&self, admission: &Admission) -> Result<(), StoreError> {
+        let mut content =
+            serde_json::to_vec(&self.entry).expect("the entry has only strings and numbers");
+        content.push(b'\n');
+        let headers = BTreeMap::from([("content-type".into(), Bytes::from("application/json"))]);
+        let request = PutRequest {
+            attributes: ObjectAttributes { headers, ..ObjectAttributes::default() },
+            ..PutRequest::new(self.index_key.clone())
+        };
+        self.put_object(request, DecodedBody::from_content(content.into(), None), admission).await
+    }
+
+    async fn put_object(
+        &self,
+        request: PutRequest,
+        body: DecodedBody,
+        admission: &Admission,
+    ) -> Result<(), StoreError> {
+        let mut source = ExportSource(body);
+        self.gateway
+            .put_object(request, source.create_request(admission))
+            .await
+            .map_err(convert_error)?;
+        Ok(())
+    }
+
+    /// Uploads the missing parts until `deadline`, and returns the bytes of those that remain. If
+    /// none does, it completes the upload.
+    async fn upload_parts(
+        &self,
+        files: &ObjectFiles<'_>,
+        admission: &Admission,
+        deadline: Instant,
+    ) -> Result<Option<u64>, StoreError> {
+        let (gateway, key) = (self.gateway, &self.object_key);
+        let id = self.open_upload().await?;
+        let stored = gateway.list_parts(key, id).await?.parts;
+        let stored = BTreeMap::from_iter(stored.iter().map(|part| (part.number, part.md5)));
+        let mut missing = files.parts.clone();
+        missing.retain(|part| stored.get(&part.number) != Some(&part.md5));
+        let upload_part = |part: PartInfo| async move {
+            let request = PartRequest { number: part.number, signing_time: SigningTime::Unknown };
+            let store_body = |body| async move {
+                let mut source = ExportSource(body);
+                let upload =
+                    gateway.upload_part(key, id, request, None, source.create_request(admission));
+                upload.await.map(drop).map_err(convert_error)
+            };
+            files.copy_body(&part, store_body).await
+        };
+        let skipped = copy_parts_until(missing, deadline, upload_part).await?;
+        if !skipped.is_empty() {
+            return Ok(Some(skipped.iter().map(|part| part.size).sum()));
+        }
+        let parts = files.parts.iter().map(ListedPart::from).collect();
+        let request = CompleteRequest {
+            conditions: require_absence(),
+            ..CompleteRequest::new(key.clone(), id, parts)
+        };
+        gateway.complete_upload(request).await.map(|_| None)
+    }
+
+    /// Returns the multipart upload that an earlier call has left, or else a new one.
+    async fn open_upload(&self) -> Result<UploadId, StoreError> {
+        let (_, record) = self.gateway.locate_key(&self.object_key).await?;
+        if let Some(upload) =
+            record.get_uploads().iter().find(|upload| upload.get_settings().is_some())
+        {
+            return Ok(upload.id);
+        }
+        let checksum = self.object.checksum.as_ref().map(|(kind, value)| (*kind, value.algorithm));
+        let attributes = self.object.attributes.clone();
+        // The command repeats a call that fails.
+        let deadlines = OutageDeadlines {
+            retry: Instant::now(),
+            cancellation: Instant::now() + CREATE_TIMEOUT,
+        };
+        self.gateway
+            .create_upload(&self.object_key, attributes, checksum, CREATOR, deadlines, None)
+            .await
+    }
+}
+
+/// Keeps an export from hiding another object behind its copy.
+fn require_absence() -> WriteConditions {
+    WriteConditions { if_none_match: Some(ETagPattern::Any), ..WriteConditions::default() }
+}
+
+fn convert_error(error: WriteError) -> StoreError {
+    match error {
+        WriteError::Refused { cause, .. } => cause.unwrap_or(StoreError::NoPermit),
+        WriteError::Failed(error) => error,
+    }
+}
+
+/// A body that needs no authorization.
+struct ExportSource(DecodedBody);
+
+impl ExportSource {
+    fn create_request<'a>(&'a mut self, admission: &'a Admission) -> BodyRequest<'a> {
+        BodyRequest { admission, attempt: 1, deadline: None, source: self }
+    }
+}
+
+#[async_trait]
+impl BodySource for ExportSource {
+    fn get_declared_length(&self) -> u64 {
+        self.0.get_length()
+    }
+
+    fn get_origin(&self) -> BodyOrigin {
+        BodyOrigin::default()
+    }
+
+    fn get_start_signal(&self) -> &Arc<SetOnce<()>> {
+        &self.0.start_signal
+    }
+
+    async fn authorize_request(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    async fn prepare_body(&mut self, _: Option<UploadChecksum>) -> Result<(), BodyError> {
+        Ok(())
+    }
+
+    fn get_body(&mut self) -> &mut dyn Body {
+        &mut self.0
+    }
+}

@@ -1,0 +1,129 @@
+//! Gives pending successors their forwards and keys.
+
+use barrow_gateway::Gateway;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{KeyRecord, ObjectName, Ownership};
+use barrow_set_client::SetClient;
+use barrow_types::{Limit, ObjectData, ObjectKey, RegisterId, SetId};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+
+use super::RetirementError;
+use super::old_set::read_key;
+use super::predecessor::Predecessor;
+use super::reset::ResetReport;
+use super::space::has_space_for_keys;
+
+const KEY_CONCURRENCY: Limit<usize> = Limit::new(64, 1);
+const MAX_REPORTED_NAMES: usize = 24;
+
+pub(super) struct PendingSet<'a> {
+    pub set: SetClient,
+    /// `None` if the set imports no keys.
+    pub predecessor: Option<Predecessor<'a>>,
+}
+
+pub(super) struct Import<'a> {
+    /// Unlike the node's own, it reaches the successors.
+    pub gateway: Gateway,
+    pub successors: &'a [PendingSet<'a>],
+    pub report: &'a Mutex<ResetReport>,
+}
+
+impl Import<'_> {
+    /// Points the successors to those of their keys that `owner` has.
+    pub async fn restore_forwards(&self, owner: &SetClient) -> Result<(), StoreError> {
+        for home in self.successors.iter().filter(|home| home.set.id != owner.id) {
+            let keys = Vec::from_iter(self.gateway.list_claims(owner, home.set.id).await?);
+            for batch in keys.chunks(KEY_CONCURRENCY.get()) {
+                try_join_all(batch.iter().map(|key| self.restore_forward(key, home, owner)))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn restore_forward(
+        &self,
+        key: &ObjectKey,
+        home: &PendingSet<'_>,
+        owner: &SetClient,
+    ) -> Result<(), StoreError> {
+        let Some(forward) = self.gateway.settle_claim(key, owner).await? else { return Ok(()) };
+        // A contested record is an outdated copy, unless the lost home has forwarded to it.
+        if forward.is_contested() {
+            let Some(predecessor) = &home.predecessor else { return Ok(()) };
+            let record: KeyRecord = predecessor.read_record(RegisterId::for_key(key)).await?;
+            if record.get_ownership() != Ownership::Forwarded(forward) {
+                return Ok(());
+            }
+        }
+        self.gateway.restore_forward(key, forward).await
+    }
+
+    /// Imports the keys of `predecessor` in their order, for as long as `set` has space.
+    pub async fn import_keys(
+        &self,
+        set: &SetClient,
+        predecessor: &Predecessor<'_>,
+    ) -> Result<(), RetirementError> {
+        let mut next_start = Some(String::new());
+        while let Some(start) = next_start {
+            let keys;
+            (keys, next_start) = predecessor.disks.list_keys(&start, None).await?;
+            predecessor.require_all_records()?;
+            let Some(first_key) = keys.first() else { continue };
+            let mut result = Err(StoreError::StorageFull { set: set.id }.into());
+            if has_space_for_keys(set).await {
+                let imports = keys.iter().map(|key| self.import_key(set, predecessor, key));
+                result = join_all(imports).await.into_iter().collect::<Result<(), _>>();
+            }
+            if let Err(RetirementError::Store(StoreError::StorageFull { .. })) = result {
+                tracing::warn!(set = set.id.0, %first_key, "the reset omits keys for lack of space");
+                self.report.lock().first_omitted_keys.push((set.id, first_key.to_string()));
+                break;
+            }
+            result?;
+        }
+        Ok(())
+    }
+
+    async fn import_key(
+        &self,
+        set: &SetClient,
+        predecessor: &Predecessor<'_>,
+        key: &ObjectKey,
+    ) -> Result<(), RetirementError> {
+        let (record, versions) = read_key(&predecessor.disks.members, key).await?;
+        predecessor.require_all_records()?;
+        if versions.is_empty() {
+            return Ok(());
+        }
+        let home = self.gateway.get_home_set(RegisterId::for_key(key));
+        let is_home_lost = self.is_pending(home.id) && !record.is_contested();
+        let Some(owner) = self.gateway.reclaim_key(key, set, is_home_lost).await? else {
+            return Ok(());
+        };
+        for retired in versions {
+            if !self.gateway.import_version(&owner, &retired).await? {
+                break;
+            }
+            let version = retired.version;
+            if version
+                .object
+                .is_some_and(|object| matches!(object.data, ObjectData::Sharded { .. }))
+            {
+                let version = version.replaced.map(|_| version.label.get_version_id());
+                let mut report = self.report.lock();
+                report.lost_object_count += 1;
+                report.lost_objects.push(ObjectName { key: key.clone(), version }.to_string());
+                report.lost_objects.truncate(MAX_REPORTED_NAMES);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_pending(&self, id: SetId) -> bool {
+        self.successors.iter().any(|successor| successor.set.id == id)
+    }
+}

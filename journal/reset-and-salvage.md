@@ -1,0 +1,108 @@
+# A reset that imports only what is certain, and a salvage that changes no history
+
+This replaces the merging salvage, the record gap and the overlooked sets of [retirement.md](retirement.md). Generations, the disk locks
+and the decoding of old shards stay as that entry describes them.
+
+## Problem
+
+In 0.4.0 a reset published whatever its survivors knew, even if there was only one. Salvage then tried to correct that inside live keys,
+from a log of what clients had done since. That took 6,498 lines, and still caused 16 of the 47 known issues. Seeded histories showed
+its size:
+
+| Case, on 0.4.0 | Result |
+|---|---|
+| 3 outdated survivors, and no salvage | 37 and 42 of 160 keys had a version that a client had deleted or replaced |
+| The same with a fourth, current survivor | No key was wrong, in 4 runs |
+| Two losses, and the survivors are erased before the salvage | 84 of 240 keys wrong |
+| Two losses, salvaged separately | 47 wrong with the older first, and 43 with the newer first |
+
+An acknowledged change is on 9 disks, so 4 databases have it and 3 need not. Everything else followed from publishing the guess of 3.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Fix each case of the merge | The last round did: about 2,800 more lines, and new losses |
+| Import only from 4 databases, and keep the merging salvage | A 6-line experiment took the 84 and the 43 to 0, but left 11 of the 47. "No client has touched this key" needs a log of deletions that survives every later loss, and no such log exists |
+| Salvage only into a separate bucket, and leave the reset alone | A revived object is then permanent, because nothing may delete it |
+| **Import only from 4 databases; salvage only refills or exports** | Chosen. The cost is that a set with fewer than 4 loses its version ids, and a person must copy objects back |
+
+Because a refill is identified by the upload id and the manifest's hash, salvage no longer has to trust its source. The refusal of a higher
+generation went with that, and disks of another cluster became a valid source, which is the way out when no set has its records.
+
+## Which generation is the last
+
+Four databases are not enough: they must be from the last generation that clients could change. The survivors cannot tell that. After a
+reset from generation 1 to 2, a deletion, and the loss of all of 2, four disks of 1 agree with each other.
+
+| Where to keep it | Verdict |
+|---|---|
+| Take the highest generation on any disk | Wrong in the case above |
+| The set's entry in the retirements | An interrupted reset has already replaced it with the pending successor |
+| A register on the successor | Is not written atomically with the retirement |
+| **A second entry for each set in the retirements** | Chosen. It travels in the same message and label as the pending entry, merges by maximum, and 0.4.0 ignores it |
+
+The entry must advance *before* the successor serves. Otherwise one node could serve a deletion and then be lost together with the
+knowledge that it did. A reset therefore first tells all 12 nodes and the successor's register that the generation is complete.
+
+## A paused reset
+
+The change log also kept a paused reset from reviving a key after another reset had finished. Options:
+
+| Option | Verdict |
+|---|---|
+| The finishing reset marks each key that it imports | It may import other keys than the paused one: it can lack `--from`, or run out of space |
+| Disks refuse a reset's messages once the set serves | Airtight, but needs a flag in every envelope |
+| **Every change on a set that serves marks its record** | Chosen. It reuses one field of the old log, so no format changes |
+
+The first design carried the mark along when a key changed its owner. That is unnecessary: the only way around a marked record is the reset's own
+transfer from a new home, and that step can check the mark itself. The model has a scenario for it, with the home and the owner both lost.
+
+A mark does not cover DeleteBucket, which changes no key that it cannot see. The first version of a key therefore creates an upload, and
+then checks that the successor is not complete yet. That costs a reset one more swap for each key.
+
+## Several lost sets and `--from`
+
+Only the last reset imports. `reset-set 0 --from a` followed by `reset-set 1` would have started set 0 empty without a word. Storing the paths on the
+successor needs a new record, and a rule for paths that have vanished. Instead the command takes several sets, and with `--from` it refuses unless it
+names all lost ones.
+
+## The export
+
+| Option | Verdict |
+|---|---|
+| Name copies `bucket/key/version-id` | A key can already have 1,024 bytes |
+| One index file, written at the end | An interruption leaves copies without names. Each version has its own entry instead |
+| Import a lost version into the export bucket, and refill it | Least code, but status would report lost objects during every export, and a damaged source would leave a locked, unreadable one |
+| **Ordinary uploads** | Chosen. They get placement, admission and repair. An open upload is also the state from which an interrupted export continues |
+
+Delete markers are not exported. Their ids are not unique across keys, and `is_latest` says what a restore needs to know.
+
+I considered telling "a client deleted this" from "no reset imported this", to exit with 2 for the latter. The mark would give that in most cases,
+but it is the same guess as before, so both are `absent`.
+
+## Stored states of 0.4.0
+
+- An open gap keeps its keys suspended, until `salvage --end-suspension`. Ending it at the upgrade would have let a revoked key work.
+- A contested record is a source for salvage, and `erase-retired` drops it. A reset no longer restores a forward to it, which was how a second reset lost later writes.
+- An overlooked set that returns only after the upgrade can no longer be merged. It is treated as retired, so its objects can be exported.
+
+## Tests that were removed or replaced
+
+| Removed | Replacement |
+|---|---|
+| `outdated_survivors.rs`: gaps, settings, bucket deletions and revocations that 3 survivors missed | `reset_sources.rs`: the reset refuses with 3, and has all those changes with a fourth disk. Its tests of replaced disks, partial databases, admin key proofs and a second reset moved there |
+| `overlooked_sets.rs`, and its two known issues | `reset_with_an_outdated_file_waits_for_the_added_nodes`, and `stored_formats/unfinished_resets.rs` |
+| `salvage_changes.rs`, `salvage_order.rs`, two known issues of `old_disks.rs`, and in `salvage.rs` the tests of logged deletions and of requests without effect | `salvage_histories.rs` compares every version list with a model after each command, with 0 to 7 survivors. `disks_of_an_earlier_generation_undo_no_deletion_that_was_lost_with_a_later_one` |
+| `disks_of_a_forgotten_higher_generation_do_not_retire_the_set` | None: salvage reads no retirements any more |
+| The unit tests of `restoration.rs` | `import/tests.rs` |
+| The model's salvage after activation | A second reset that imports a key which the first has omitted |
+| The simulation's schedules of gaps | `drives_of_an_interrupted_reset_are_no_survivors`, `successor_that_is_lost_before_it_is_complete_is_no_predecessor`, `paused_reset_undoes_no_deletion_of_its_key_or_bucket` |
+
+Tests that reset a single set with fewer than 4 survivors now name old disks with `--from`, or keep 4 survivors. The full successor's test expects
+its omitted keys in the export bucket.
+
+## Left to do
+
+- An export needs at least one readable database. Manifests have the key, so shards alone could be exported too, without their attributes.
+- A full successor omits keys for good. It could instead stay pending until the operator frees space.
