@@ -9,3 +9,5 @@
   the overtaking, but needs a new stored format, and was not built.
 - **Tests.** `contended_change_undoes_none_that_can_have_followed_its_timeout` fails with that attempt.
   `concurrent_changes_with_correct_clocks_are_not_stale` is expected to fail. Both are in `scheduled/buckets.rs`.
+
+Release 0.5.0 has [replaced this mechanism](../request-order.md), and names the tests that replace those above.

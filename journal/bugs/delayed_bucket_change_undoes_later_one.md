@@ -12,3 +12,5 @@
 - **Cost.** One more swap for each such request, and a read if it has an invocation id. A client whose clock is behind sends it twice if another has just changed the bucket.
   With 6 concurrent writers of one bucket's tags and 50 ms of disk latency, a tester of the fixes saw 13 of 24 get a retryable 503, against 1 timeout before.
 - **Test.** `delayed_change_of_a_bucket_undoes_no_later_one` in `s3_api/delayed_writes.rs`.
+
+Release 0.5.0 has [replaced this mechanism](../request-order.md), and names the tests that replace those above.

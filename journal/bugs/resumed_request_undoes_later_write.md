@@ -11,3 +11,5 @@
   A stream that cannot be sent again, and the retry of a refused request, are applied at any age.
 - **Tests.** `request_that_its_gateway_resumes_late_deletes_no_later_object`, and `overdue_request_is_stale_unless_it_was_signed_after_a_refusal`.
   `request_that_is_resumed_within_seconds_undoes_no_later_write` is expected to fail.
+
+Release 0.5.0 has [replaced this mechanism](../request-order.md), and names the tests that replace those above.

@@ -5,3 +5,5 @@
 - **Cause.** Each request waited 2 s for a disconnect under its permit. Its body had been fast, so no share limited it.
 - **Fix.** That wait makes its client a slow one. A request with a digest, as from s5cmd, is refused without it.
 - **Test.** `stale_streams_of_one_client_leave_permits_free`.
+
+Release 0.5.0 has [replaced this mechanism](../request-order.md), and names the tests that replace those above.

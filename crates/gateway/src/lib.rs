@@ -28,6 +28,7 @@ mod policy;
 mod put;
 mod put_rules;
 mod put_view;
+mod request_watch;
 mod requests;
 mod revocations;
 mod signer;
@@ -36,7 +37,7 @@ mod uploads;
 mod versions;
 
 pub use audit::AuditedDeletion;
-pub use buckets::signing_order::{BucketCall, BucketSignature};
+pub use buckets::signing_order::BucketCall;
 pub use cluster_records::{ClusterRecord, RecordDisk};
 pub use listing::page::{ListEntry, ListPage, ListRequest};
 pub use listing::versions::ListedVersion;
@@ -46,6 +47,7 @@ pub use outages::OutageDeadlines;
 pub use permits::{
     BodyRequest, BodySource, MIN_REQUEST_TIMEOUT, MIN_START_TIMEOUT, UploadChecksum, WriteError,
 };
+pub use request_watch::RequestWatch;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, SourceVersion, UploadParts};
 pub use revocations::RevocationError;
 pub use state::Gateway;

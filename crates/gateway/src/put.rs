@@ -1,16 +1,14 @@
 //! PutObject: an upload of one part that the client never sees.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_consensus::StartVector;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::IsPutRunning;
 use barrow_protocol::records::{
-    CompletionEpoch, CompletionStart, Delivery, KeyError, KeyRecord, ManifestReceipts,
-    PartListDigest, PublishedObject, UploadKind, WriteConditions,
+    CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
+    PublishedObject, UploadKind, WriteConditions,
 };
 use barrow_set_client::{Body, Crc64, Retry, VerifiedDigests, report_memory_error};
 use barrow_types::{
@@ -32,8 +30,6 @@ use crate::state::Gateway;
 /// An object of up to this size is stored in its key's register. Twelve copies of it take no more
 /// space than the directories, shard files and manifests of a sharded object do.
 pub(crate) const MAX_INLINE_SIZE: u64 = 12 * 1024;
-/// The close of an abandoned connection follows its last byte within this time.
-const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many uploads a request checks if its key has too many.
 const CHECKED_UPLOAD_COUNT: usize = 16;
 
@@ -165,8 +161,8 @@ impl Put {
         };
         let (upload, transfer_start) = (self.key.get_upload_ref(upload_id), Instant::now());
         let part = self.key.set.write_only_part(upload, permit, body).await?;
-        if let Some(times) = &mut self.request.conditions.request_times {
-            times.exclude_transfer_time(transfer_start.elapsed());
+        if let Some(watch) = &self.request.watch {
+            watch.record_transfer(transfer_start.elapsed());
         }
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
         let summary = self.summarize_body(part.info.md5, part.info.checksum.clone());
@@ -241,16 +237,13 @@ impl Put {
     ) -> Result<PublishedObject, StoreError> {
         object.modified = policy.get_time(self.request.arrival);
         let Self { gateway, key, request, unpublished_upload, .. } = self;
-        if request.has_stalled_body.load(Relaxed) {
-            request.conditions.set_delivery(Delivery::Stalled);
-        }
         let (id, mut view) = (object.upload_id, PutView::default());
         let mut retry =
             Retry::new(&gateway.environment, "publishing the object", CONTENTION_TIMEOUT);
         loop {
             let publish = |record: &mut KeyRecord, starts: &StartVector| {
                 if request.client_left.is_cancelled() && record.find_upload(id).is_some() {
-                    record.check_abandoned_request(request.conditions.request_times)?;
+                    record.check_abandoned_request(request.conditions.signed_request.as_ref())?;
                 }
                 let mut object = object.clone();
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
@@ -266,12 +259,7 @@ impl Put {
             let (result, is_unfinished) =
                 repeat_until_outcome_known(&gateway.environment, commit_change).await??;
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
-            if result == Err(KeyError::StaleRequest) && !request.can_resend_body {
-                body.wait_for_disconnect(DISCONNECT_TIMEOUT).await?;
-                let times = &mut request.conditions.request_times;
-                *times =
-                    times.map(|it| it.with_delivery(Delivery::Confirmed).with_waiting_since(None));
-            } else if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
+            if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
                 return result.map_err(convert_error);
             }
             retry.wait_for_next_attempt(StoreError::Contended).await?;

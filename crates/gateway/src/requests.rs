@@ -1,6 +1,5 @@
 //! Arguments and results of the object operations.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use barrow_admission::TransferablePermit;
@@ -12,6 +11,8 @@ use barrow_types::{
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::request_watch::RequestWatch;
+
 #[derive(Clone, Debug)]
 pub struct PutRequest {
     pub key: ObjectKey,
@@ -22,12 +23,10 @@ pub struct PutRequest {
     pub arrival: Instant,
     /// Whether `conditions` do not apply to a current object with the same bytes and attributes.
     pub replaces_identical_object: bool,
-    /// Is set once the body has [stalled](barrow_protocol::records::Delivery::Stalled).
-    pub has_stalled_body: Arc<AtomicBool>,
+    /// Is told how long the transfer of the body has taken.
+    pub watch: Option<Arc<RequestWatch>>,
     /// Once it is cancelled, the request publishes only if its key has not changed since it was signed.
     pub client_left: CancellationToken,
-    /// Unless the client can retry, a stale request is applied if it is not dropped within 2 s.
-    pub can_resend_body: bool,
     /// Present if the body is a copy of a version of `key` itself.
     pub source: Option<SourceVersion>,
 }
@@ -53,9 +52,8 @@ impl PutRequest {
             invocation: None,
             arrival: Instant::now(),
             replaces_identical_object: false,
-            has_stalled_body: Arc::default(),
+            watch: None,
             client_left: CancellationToken::new(),
-            can_resend_body: true,
             source: None,
         }
     }

@@ -14,6 +14,8 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
+use crate::request_watch::QuorumContacts;
+
 const MAX_KNOWN_BUCKETS: usize = 4096;
 
 /// Buckets that existed when this node last read them.
@@ -49,6 +51,7 @@ pub struct Gateway {
     /// The sets that are known to have committed their own activation.
     pub(crate) confirmed_sets: Mutex<BTreeSet<SetId>>,
     pub(crate) owners: OwnerCache,
+    pub(crate) quorum_contacts: QuorumContacts,
     /// Kept current by the S3 server.
     pub load: Mutex<GatewayLoad>,
     pub running_puts: RunningPuts,
@@ -63,6 +66,7 @@ impl Gateway {
             known_buckets: KnownBuckets::default(),
             confirmed_sets: Mutex::default(),
             owners: OwnerCache::default(),
+            quorum_contacts: QuorumContacts::default(),
             load: Mutex::default(),
             running_puts: RunningPuts::default(),
             revocations: KnownRevocations::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, RequestTimes, Version,
+    ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, SignedRequest, Version,
     VersionRecord, WritePolicy,
 };
 use barrow_set_client::Retry;
@@ -38,13 +38,13 @@ impl Gateway {
         id: Option<VersionId>,
         change: &AttributeChange,
         invocation: Option<Invocation>,
-        request_times: Option<RequestTimes>,
+        request: Option<&SignedRequest>,
     ) -> Result<Option<VersionId>, StoreError> {
         // An id that a client reuses for another change must not suppress that.
         let invocation = invocation.map(|it| it.with_detail(change));
         let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
             let change_once = |record: &mut KeyRecord| {
-                let label = record.apply_in_order(request_times, &(id, change), |record| {
+                let label = record.apply_in_order(request, &(id, change), |record| {
                     record.change_attributes(id, change, policy, view)
                 })?;
                 Ok(Effect::AttributesChanged(record.has_history().then(|| label.get_version_id())))

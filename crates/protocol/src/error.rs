@@ -93,7 +93,7 @@ pub enum StoreError {
     #[error("disk {disk} does not answer: {reason}")]
     DiskUnreachable { disk: String, reason: String },
     /// Only the gateway of a client's request creates it, so no other node receives it.
-    #[error("a request that was signed later has changed the key; send this one again")]
+    #[error("a request that was signed later has changed the key or bucket; send this one again")]
     StaleRequest,
     /// Like [`Self::StaleRequest`], it is never sent to another node.
     #[error("the disks did not answer within the timeout")]

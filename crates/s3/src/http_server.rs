@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::audit_unparsed_request;
+use crate::connection::liveness::report_acknowledgements;
 use crate::connection::slots::Slot;
 use crate::connection::stream::ClientStream;
 use crate::connection::{ConnectionState, ReceiveBuffer, proxy};
@@ -92,8 +94,16 @@ pub(crate) async fn serve_client(
         is_flushed: false.into(),
         is_response_buffered: false.into(),
         needs_new_keys: false.into(),
+        completion_watch: Default::default(),
     };
-    Connection { service, state: Arc::new(state), shutdown }.serve_socket(socket, tls).await;
+    let state = Arc::new(state);
+    let acknowledgements = report_acknowledgements(socket.as_raw_fd(), &state);
+    let connection = Connection { service, state: state.clone(), shutdown };
+    tokio::select! {
+        biased;
+        () = connection.serve_socket(socket, tls) => {}
+        never = acknowledgements => match never {},
+    }
 }
 
 pub(crate) struct Connection {

@@ -48,6 +48,7 @@ mod revocation;
 mod routing;
 mod server;
 mod service;
+mod signing_order;
 mod state;
 mod unsent_documents;
 mod withdrawal;

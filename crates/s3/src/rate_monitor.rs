@@ -1,12 +1,11 @@
 //! Measures how fast a client sends a body.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_admission::{BodyProgress, BodySpeed};
 use barrow_config::S3Config;
+use barrow_gateway::RequestWatch;
 
 use crate::error::{ErrorCode, Result};
 
@@ -29,8 +28,8 @@ pub(crate) struct RateMonitor {
     /// How far the client is behind the minimum rate. Sending faster earns no credit.
     lag: Duration,
     idle_time: Duration,
-    /// Is set once `idle_time` has reached [`STALL_THRESHOLD`].
-    pub has_stalled: Arc<AtomicBool>,
+    /// Is told when `idle_time` reaches [`STALL_THRESHOLD`].
+    pub watch: Option<Arc<RequestWatch>>,
 }
 
 impl RateMonitor {
@@ -48,7 +47,7 @@ impl RateMonitor {
             is_slow: false,
             lag: Duration::ZERO,
             idle_time: Duration::ZERO,
-            has_stalled: Arc::default(),
+            watch: None,
         }
     }
 
@@ -66,7 +65,11 @@ impl RateMonitor {
         let allowance = Duration::from_secs_f64(byte_count as f64 / rate as f64);
         self.lag = (self.lag + duration).saturating_sub(allowance).min(self.max_lag);
         self.idle_time = if byte_count == 0 { self.idle_time + duration } else { Duration::ZERO };
-        self.has_stalled.fetch_or(self.idle_time >= STALL_THRESHOLD, Relaxed);
+        if let Some(watch) = &self.watch
+            && self.idle_time >= STALL_THRESHOLD
+        {
+            watch.record_stalled_body();
+        }
 
         self.wait_time += duration;
         self.is_slow = self.wait_time >= self.slow_wait_time || self.lag >= self.slow_wait_time / 5;

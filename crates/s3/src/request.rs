@@ -4,10 +4,9 @@ use std::net::IpAddr;
 use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use barrow_config::{AccessKey, Right};
-use barrow_gateway::{Gateway, MIN_START_TIMEOUT, OpenObject};
+use barrow_gateway::{Gateway, MIN_START_TIMEOUT, OpenObject, RequestWatch};
 use barrow_protocol::records::{BucketInfo, BucketSettings};
 use barrow_set_client::SetClient;
 use barrow_types::{MAX_PART_COUNT, ObjectKey, PartNumber, SetId, UploadId, VersionId};
@@ -37,8 +36,8 @@ pub(crate) struct Request {
     pub target: ObjectKey,
     pub access_key: AccessKey,
     pub audit: Arc<AuditRecord>,
-    /// Is set once the client has sent nothing for so long that it may have given up.
-    pub has_stalled_body: Arc<AtomicBool>,
+    /// Observes whether the client of a change is still waiting.
+    pub watch: Arc<RequestWatch>,
     /// Is cancelled if the operation is detached, and its client no longer waits.
     pub client_left: CancellationToken,
     pub isolation: IsolationWatch,

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use barrow_admission::Requester;
 use barrow_config::AccessKey;
+use barrow_gateway::RequestWatch;
 use barrow_protocol::records::SIGNING_RESOLUTION;
 use http::header::{CONNECTION, DATE, EXPECT, SERVER};
 use http::request::Parts;
@@ -182,7 +183,7 @@ impl Service {
             target,
             access_key,
             audit,
-            has_stalled_body: Arc::default(),
+            watch: RequestWatch::new(&self.gateway.environment, arrival),
             client_left: Default::default(),
             isolation,
             service,
@@ -209,6 +210,7 @@ impl Service {
         if exchange.connection.slot.is_reserve_in_use() {
             return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));
         }
+        request.start_watching(operation, &exchange.connection);
         let permit = request.acquire_pool_permit(operation).await?.map(Arc::new);
         // An operation that continues after its client has left owns the request, and so the permit.
         request.head.extensions.insert(permit.clone());

@@ -26,6 +26,8 @@ pub struct Feature {
 }
 
 impl Feature {
+    /// A bucket's record stores the order of its requests, instead of the record of its empty key.
+    pub const BUCKET_SIGNING_ORDER: Self = Self { first_version: 5 };
     /// A record or part may have [optional fields](crate::optional_fields).
     pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
     /// No node merges old records into live keys, and only admin keys can use the export bucket.

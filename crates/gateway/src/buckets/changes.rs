@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketChange, BucketError, BucketInfo, BucketRecord, BucketSettings, Invocation,
+    BucketChange, BucketError, BucketInfo, BucketRecord, BucketSettings, BucketSignature,
+    Invocation,
 };
 use barrow_set_client::Retry;
 use barrow_types::mark_rare_branch;
@@ -86,13 +87,13 @@ impl LocatedBucket<'_> {
             }
             if !record.has_invocation(invocation) {
                 let decision = decide(&record).await?;
-                // A later change has either passed this check already, or invalidates `record`.
-                let signature = signature.filter(|_| decision.is_ok());
-                Box::pin(self.gateway.check_bucket_order(&self.name, signature)).await?;
-                match decision {
-                    Err(refusal) if !is_repeatable => return Err(refusal.into()),
-                    _ => record = self.begin_change(&record, invocation, decision).await?,
+                if let Err(refusal) = decision
+                    && !is_repeatable
+                {
+                    return Err(refusal.into());
                 }
+                record =
+                    self.begin_change(&record, invocation, signature.as_ref(), decision).await?;
             }
             if record.has_invocation(invocation)
                 && let Some(answer) = self.finish_invocation(record, invocation).await?
@@ -108,6 +109,7 @@ impl LocatedBucket<'_> {
         &self,
         record: &BucketRecord,
         invocation: Invocation,
+        signature: Option<&BucketSignature>,
         decision: Result<BucketChange, BucketError>,
     ) -> Result<BucketRecord, StoreError> {
         if decision.is_ok() {
@@ -115,10 +117,12 @@ impl LocatedBucket<'_> {
             self.gateway.store_on_sets(&self.active_sets, &self.name, record).await?;
         }
         let revision = record.get_revision();
-        self.change_home(|record| {
+        let begin = |record: &mut BucketRecord| {
             record.begin_change(&self.name, revision, invocation, decision.clone())
-        })
-        .await
+        };
+        // A refusal undoes nothing, so it needs no order.
+        let signature = signature.filter(|_| decision.is_ok());
+        Box::pin(self.change_home_in_order(record, signature, begin)).await
     }
 
     /// Returns the answer to `invocation`, or `None` if a writer has cancelled its change.

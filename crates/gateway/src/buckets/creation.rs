@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketInfo, BucketRecord, BucketSettings};
+use barrow_protocol::records::{BucketInfo, BucketRecord, BucketSettings, BucketSignature};
 use barrow_set_client::SetClient;
 use futures::future::try_join_all;
 use tokio::time::timeout;
@@ -16,7 +16,7 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Gateway {
     pub async fn create_bucket(&self, name: &str, owner: &str) -> Result<BucketInfo, StoreError> {
-        self.create_bucket_with_settings(name, owner, &BucketSettings::default()).await
+        self.create_bucket_with_settings(name, owner, &BucketSettings::default(), None).await
     }
 
     /// An existing bucket keeps its settings.
@@ -25,13 +25,14 @@ impl Gateway {
         name: &str,
         owner: &str,
         settings: &BucketSettings,
+        signature: Option<&BucketSignature>,
     ) -> Result<BucketInfo, StoreError> {
         if settings.object_lock.is_none() {
-            return self.create_bucket_on_home(name, owner, settings).await;
+            return self.create_bucket_on_home(name, owner, settings, signature).await;
         }
         let bucket = self.locate_bucket(name);
         try_join_all(bucket.active_sets.iter().map(SetClient::check_write_quorum)).await?;
-        let created = self.create_bucket_on_home(name, owner, settings).await?;
+        let created = self.create_bucket_on_home(name, owner, settings, signature).await?;
         let commit = async { self.commit_record(&bucket.name, &bucket.read_home().await?).await };
         commit.await.map(|_| created).map_err(|error| {
             tracing::warn!(bucket = name, %error, "a set lacks a new bucket with object lock");
@@ -44,6 +45,7 @@ impl Gateway {
         name: &str,
         owner: &str,
         settings: &BucketSettings,
+        signature: Option<&BucketSignature>,
     ) -> Result<BucketInfo, StoreError> {
         // Some clients send CreateBucket before every upload, so that case must not write, and must
         // work without the bucket's home. It may also be the retry that acknowledges the creation,
@@ -60,7 +62,10 @@ impl Gateway {
             record.create_bucket(name, owner, created, settings);
             record.supersede_retired_homes(bucket.home.generation);
         };
-        let record = bucket.change_home(create).await?;
+        let previous = bucket.read_home().await?;
+        let record = Box::pin(bucket.change_home_in_order(&previous, signature, create)).await?;
+        // Another request has changed the record since it was read.
+        record.get_bucket().ok_or(StoreError::Contended)?;
         let copying = self.store_on_sets(&bucket.active_sets, &bucket.name, &record);
         _ = timeout(COPY_TIMEOUT, copying).await;
         self.extract_bucket(name, &record)

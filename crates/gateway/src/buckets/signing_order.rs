@@ -1,34 +1,24 @@
-//! Keeps a delayed request from undoing a change of its bucket that was signed later.
+//! Refuses a delayed change of a bucket in the swap that would begin it.
 //!
-//! The order is stored in the record of the bucket's empty key, which no object can have. Like any
-//! key's record, it outlives the bucket.
-
-use std::time::Duration;
+//! Release 0.4.0 keeps a bucket's [`SigningOrder`] in the record of the bucket's empty key, which no
+//! object can have. Every node uses that record until the upgrade has finished. The next change then
+//! copies the order into the bucket's own record.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{Delivery, Invocation, InvocationId, KeyRecord, RequestTimes};
-use barrow_types::ObjectKey;
-use tokio::time::Instant;
+use barrow_protocol::records::{
+    BucketRecord, BucketSignature, Invocation, KeyRecord, SigningOrder,
+};
+use barrow_types::version::Feature;
+use barrow_types::{ObjectKey, RegisterId};
 
-use crate::state::Gateway;
-
-/// The client of a request that has run for this long may have given up on it.
-const MAX_PROMPT_AGE: Duration = Duration::from_secs(3);
+use super::LocatedBucket;
 
 /// Identifies the request for a change of a bucket.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct BucketCall {
     pub invocation: Option<Invocation>,
     /// `None` if no client has sent it.
     pub signature: Option<BucketSignature>,
-}
-
-#[derive(Clone, Copy)]
-pub struct BucketSignature {
-    pub times: RequestTimes,
-    pub arrival: Instant,
-    /// It is equal in the request's retries.
-    pub change_digest: InvocationId,
 }
 
 impl From<Option<Invocation>> for BucketCall {
@@ -37,26 +27,64 @@ impl From<Option<Invocation>> for BucketCall {
     }
 }
 
-impl Gateway {
-    /// Fails if the request with `signature` is stale. Otherwise it makes earlier ones for the
-    /// bucket `name` stale.
-    pub async fn check_bucket_order(
+impl LocatedBucket<'_> {
+    /// Applies `change` to the home's record, and returns the result. It fails if the request with
+    /// `signature` is stale, and has no effect if the home has advanced beyond `record`.
+    pub(super) async fn change_home_in_order(
         &self,
-        name: &str,
-        signature: Option<BucketSignature>,
+        record: &BucketRecord,
+        signature: Option<&BucketSignature>,
+        change: impl Fn(&mut BucketRecord) + Send + Sync,
+    ) -> Result<BucketRecord, StoreError> {
+        let change_if_current = |stored: &mut BucketRecord| {
+            if stored.get_revision() == record.get_revision() {
+                change(stored);
+            }
+        };
+        let Some(signature) = signature else { return self.change_home(change_if_current).await };
+        let can_store_order =
+            self.gateway.cluster.versions.has_feature(Feature::BUCKET_SIGNING_ORDER);
+        let initial_order = match record.get_signing_order() {
+            Some(order) => order.clone(),
+            None if can_store_order => self.read_order_of_empty_key(record).await?,
+            None => {
+                // A later change has either passed this check already, or invalidates `record`.
+                self.check_order_on_empty_key(signature).await?;
+                return self.change_home(change_if_current).await;
+            }
+        };
+        let apply = |stored: &mut BucketRecord| {
+            let result = stored.apply_in_order(signature, &initial_order, change_if_current);
+            Ok(result.map(|()| stored.clone()))
+        };
+        let result = self.home.change_register(RegisterId::for_bucket(&self.name), apply).await?;
+        result.or(Err(StoreError::StaleRequest))
+    }
+
+    async fn read_order_of_empty_key(
+        &self,
+        record: &BucketRecord,
+    ) -> Result<SigningOrder, StoreError> {
+        if *record == BucketRecord::default() {
+            return Ok(SigningOrder::default());
+        }
+        let (_, key_record) = self.gateway.locate_key(&ObjectKey::new(&self.name, "")).await?;
+        Ok(key_record.get_signing_order().clone())
+    }
+
+    async fn check_order_on_empty_key(
+        &self,
+        signature: &BucketSignature,
     ) -> Result<(), StoreError> {
-        let Some(BucketSignature { times, arrival, change_digest }) = signature else {
-            return Ok(());
-        };
         let check = |record: &mut KeyRecord| {
-            let has_stalled = arrival.elapsed() >= MAX_PROMPT_AGE;
-            let times = if has_stalled { times.with_delivery(Delivery::Stalled) } else { times };
-            record.apply_in_order(Some(times), &change_digest, |_| Ok(()))
+            record.apply_in_order(Some(&signature.request), &signature.change_digest, |_| Ok(()))
         };
-        let key = ObjectKey::new(name, "");
-        Ok(match self.change_key_idempotently(&key, check).await {
+        let key = ObjectKey::new(&self.name, "");
+        Ok(match self.gateway.change_key_idempotently(&key, check).await {
             // A full set must still accept the rule that frees its space.
-            Err(StoreError::StorageFull { .. }) => check(&mut self.locate_key(&key).await?.1),
+            Err(StoreError::StorageFull { .. }) => {
+                check(&mut self.gateway.locate_key(&key).await?.1)
+            }
             result => result?.1,
         }?)
     }

@@ -124,9 +124,11 @@ impl Completion {
         let CompleteRequest { upload_id, invocation, client_left, conditions, .. } = &self.request;
         if record.find_upload(*upload_id).is_some() {
             record.find_answer(*invocation).transpose()?;
-            let (times, preceding_write) =
-                (conditions.request_times, &self.request.preceding_write);
-            let order = record.check_abandoned_completion(times, *upload_id, preceding_write);
+            let order = record.check_abandoned_completion(
+                conditions.signed_request.as_ref(),
+                *upload_id,
+                &self.request.preceding_write,
+            );
             if client_left.is_cancelled() {
                 order?;
             }

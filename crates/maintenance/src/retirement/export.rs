@@ -160,7 +160,10 @@ impl<'a> Export<'a> {
         let mut settings = BucketSettings::default();
         settings.set_versioning(true)?;
         settings.set_object_lock(Default::default())?;
-        self.gateway.create_bucket_with_settings(EXPORT_BUCKET, CREATOR, &settings).await.map(drop)
+        self.gateway
+            .create_bucket_with_settings(EXPORT_BUCKET, CREATOR, &settings, None)
+            .await
+            .map(drop)
     }
 
     async fn put_copy(&self, body: DecodedBody, admission: &Admission) -> Result<(), StoreError> {

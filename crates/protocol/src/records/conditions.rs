@@ -2,7 +2,8 @@
 
 use barrow_types::ETag;
 
-use super::key::{Delivery, KeyError, RequestTimes};
+use super::key::KeyError;
+use super::order::SignedRequest;
 
 /// The value of an `If-Match` or `If-None-Match` header.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,7 +24,7 @@ impl ETagPattern {
 }
 
 /// The default value permits every write.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default)]
 pub struct WriteConditions {
     pub if_match: Option<ETagPattern>,
     pub if_none_match: Option<ETagPattern>,
@@ -31,14 +32,10 @@ pub struct WriteConditions {
     /// without that right. They remove nothing else but the current version.
     pub protects_null_version: bool,
     /// Refuses a delayed request if one that was signed later has changed the key.
-    pub request_times: Option<RequestTimes>,
+    pub signed_request: Option<SignedRequest>,
 }
 
 impl WriteConditions {
-    pub fn set_delivery(&mut self, delivery: Delivery) {
-        self.request_times = self.request_times.map(|times| times.with_delivery(delivery));
-    }
-
     /// Evaluates the conditions against `current`, the entity tag of the key's object, if any.
     pub fn check_etag(&self, current: Option<&ETag>) -> Result<(), KeyError> {
         let Some(etag) = current else {

@@ -21,7 +21,7 @@ const ALWAYS: &WriteConditions = &WriteConditions {
     if_match: None,
     if_none_match: None,
     protects_null_version: false,
-    request_times: None,
+    signed_request: None,
 };
 
 fn create_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {

@@ -1,14 +1,19 @@
 //! The state and the stream of one client connection.
 
 mod download;
+pub(crate) mod liveness;
 pub(crate) mod proxy;
 mod receive_buffer;
 pub(crate) mod slots;
 pub(crate) mod stream;
 
 use std::net::SocketAddr;
+use std::sync::Weak;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+
+use barrow_gateway::RequestWatch;
+use parking_lot::Mutex;
 
 use self::slots::Slot;
 
@@ -35,6 +40,8 @@ pub(crate) struct ConnectionState {
     pub is_response_buffered: AtomicBool,
     /// Set once the TLS session needs new keys, which only a new connection can give it.
     pub needs_new_keys: AtomicBool,
+    /// Belongs to the running request, if that is a Complete.
+    pub completion_watch: Mutex<Weak<RequestWatch>>,
 }
 
 impl ConnectionState {

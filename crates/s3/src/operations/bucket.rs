@@ -1,13 +1,10 @@
 //! Creates, lists, finds and deletes buckets.
 
-use std::time::Duration;
-
 use barrow_config::Right;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::BucketSettings;
 use http::StatusCode;
 use http::header::LOCATION;
-use tokio::time::timeout;
 
 use super::settings::OWNERSHIPS;
 use crate::error::{ErrorCode, Result, S3Error};
@@ -21,9 +18,6 @@ use crate::protocol::time::format_iso_date;
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
-
-/// CreateBucket needs only the bucket's home, and another set may store the signing order.
-const SIGNING_ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Lists the buckets in which the request's key has any right.
 pub async fn list_buckets(request: &Request) -> Result<Response> {
@@ -81,15 +75,15 @@ pub async fn create_bucket(request: &Request, payload: Payload) -> Result<Respon
     }
     let bucket = match request.require_right(&request.target, Right::Manage) {
         Ok(()) => {
-            if gateway.get_bucket(name).await == Err(StoreError::NoSuchBucket) {
-                let signature = compute_bucket_call(request, &document).signature;
-                let order =
-                    timeout(SIGNING_ORDER_TIMEOUT, gateway.check_bucket_order(name, signature));
-                if let Ok(Err(stale @ StoreError::StaleRequest)) = order.await {
-                    return Err(stale.into());
-                }
-            }
-            gateway.create_bucket_with_settings(name, &request.access_key.id, &settings).await?
+            let signature = compute_bucket_call(request, &document).signature;
+            gateway
+                .create_bucket_with_settings(
+                    name,
+                    &request.access_key.id,
+                    &settings,
+                    signature.as_ref(),
+                )
+                .await?
         }
         Err(denial) => match gateway.get_bucket(name).await {
             Err(StoreError::NoSuchBucket) => return Err(denial),

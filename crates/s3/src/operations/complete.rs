@@ -21,7 +21,7 @@ use crate::protocol::checksum::{
     ChecksumFields, find_checksum_header, get_names, parse_checksum, parse_type_header,
 };
 use crate::protocol::conditions::format_etag;
-use crate::protocol::invocation::{compute_invocation, compute_request_times};
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::part_list::parse_part_list;
 use crate::protocol::target::format_request_url;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
@@ -36,12 +36,10 @@ const RESUME_DELAY: Duration = Duration::from_millis(500);
 
 pub async fn complete_upload(mut request: Request, payload: Payload) -> Result<Response> {
     let upload_id = request.get_upload_id()?;
-    let mut guard = WriteGuard::from_request(&request)?;
+    let guard = WriteGuard::from_request(&request)?;
     let location = format_request_url(&request.head, request.service.has_tls)?;
     let object_checksum = take_checksum_header(&mut request.head.headers)?;
     let parts = parse_part_list(&payload.read_document(&request).await?)?;
-    // The document may have stalled.
-    guard.conditions.request_times = Some(compute_request_times(&request));
     let parse_object_checksum = |(algorithm, text): (_, String)| {
         parse_checksum(algorithm, text.trim_end_matches(&format!("-{}", parts.len())))
     };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use barrow_config::Right;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    DeleteRequest, Deletion, Delivery, InvocationId, KeyRecord, RequestTimes, VersioningStatus,
+    Acceptance, DeleteRequest, Deletion, InvocationId, KeyRecord, SignedRequest, VersioningStatus,
     WriteConditions,
 };
 use barrow_types::{ObjectKey, VersionId};
@@ -22,7 +22,7 @@ use crate::operations::keep_alive::{KEEP_ALIVE_DELAY, respond_with_keep_alive};
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
 use crate::protocol::document::{Element, parse_document};
-use crate::protocol::invocation::{compute_invocation, compute_request_times};
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::target::check_key_length;
 use crate::protocol::versions::{DELETE_MARKER_HEADER, VERSION_HEADER, parse_version_id};
 use crate::protocol::xml::{XmlWriter, is_representable};
@@ -81,7 +81,7 @@ impl ObjectElement {
 
 pub async fn delete_object(request: &Request) -> Result<Response> {
     let mut conditions = parse_write_conditions(&request.head.headers)?;
-    conditions.request_times = Some(compute_request_times(request));
+    conditions.signed_request = Some(request.to_signed_request());
     request.transfer_permit_if_blocked(0).await?;
     let deletion =
         delete_key(request, &request.target, request.get_version_id()?, conditions, 0).await?;
@@ -106,14 +106,14 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         (!reads_result).then(Arc::default),
         move |request| async move {
             let (request, key_check) = (&request, request.record_key_check());
-            let times = check_signing_order(request, &objects).await?;
+            let signed = &check_signing_order(request, &objects).await?;
             // The versions of one key are deleted in turn, since they would invalidate each other's reads.
             let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
             for (index, object) in objects.into_iter().enumerate() {
                 versions_by_key.entry(object.key.clone()).or_default().push((index, object));
             }
             let deletions = stream::iter(versions_by_key.into_values()).map(|versions| {
-                delete_listed_versions(request, times, versions, key_check.clone())
+                delete_listed_versions(request, signed, versions, key_check.clone())
             });
             let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
             outcomes.sort_by_key(|(index, _)| *index);
@@ -148,31 +148,37 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
 }
 
 /// Refuses a stale request before it deletes anything, because a retry without an invocation id would
-/// delete the other keys twice. Returns the times for its deletions.
-async fn check_signing_order(request: &Request, objects: &[ObjectElement]) -> Result<RequestTimes> {
-    let times = compute_request_times(request);
-    if times.is_prompt() {
-        return Ok(times);
+/// delete the other keys twice. Returns the description of the request for its deletions.
+async fn check_signing_order(
+    request: &Request,
+    objects: &[ObjectElement],
+) -> Result<SignedRequest> {
+    let signed = &request.to_signed_request();
+    if !signed.can_be_stale() {
+        return Ok(signed.clone());
     }
-    let entries = BTreeSet::from_iter(objects.iter().map(|it| (&it.key, &it.version_id)));
+    let entries =
+        BTreeSet::from_iter(objects.iter().map(|object| (&object.key, &object.version_id)));
     let digest = InvocationId::from_identity(&entries);
     let check_object = |index: usize| async move {
         let (key, version) = objects[index].parse_target(&request.target.bucket)?;
         let version = authorize_deletion(request, &key, version).await?;
         let check =
-            |record: &mut KeyRecord| record.check_bulk_deletion_order(times, version, digest);
+            |record: &mut KeyRecord| record.check_bulk_deletion_order(signed, version, digest);
         let (_, result) = request.get_gateway().change_key(&key, check).await?;
         Result::Ok(result.map_err(StoreError::from)?)
     };
     let checks = stream::iter(0..objects.len()).map(check_object);
-    let results: Vec<Result<bool>> = checks.buffer_unordered(CONCURRENT_DELETIONS).collect().await;
-    // A retry proves that the client is waiting.
-    if results.iter().any(|it| matches!(it, Ok(true))) {
-        return Ok(times.with_delivery(Delivery::Confirmed));
+    let results: Vec<Result<Acceptance>> =
+        checks.buffer_unordered(CONCURRENT_DELETIONS).collect().await;
+    if results.iter().any(|result| matches!(result, Ok(Acceptance::Retry))) {
+        return Ok(signed.clone().into_known_retry());
     }
     // Each deletion repeats the check. After an early 200, only single keys can fail.
     let stale_error = results.into_iter().filter_map(Result::err).find(|error| error.is_stale);
-    stale_error.filter(|_| request.arrival.elapsed() < KEEP_ALIVE_DELAY).map_or(Ok(times), Err)
+    stale_error
+        .filter(|_| request.arrival.elapsed() < KEEP_ALIVE_DELAY)
+        .map_or(Ok(signed.clone()), Err)
 }
 
 /// Fails the whole request if it needs a retry, which no client sends for the error of one key.
@@ -206,7 +212,7 @@ fn parse_deletions(document: &[u8]) -> Result<(Vec<ObjectElement>, bool)> {
 /// Takes and returns each of `versions` with its index in the request.
 async fn delete_listed_versions(
     request: &Request,
-    times: RequestTimes,
+    signed: &SignedRequest,
     versions: Vec<(usize, ObjectElement)>,
     mut key_check: KeyCheck,
 ) -> Vec<(usize, (Result<Deletion>, ObjectElement))> {
@@ -217,7 +223,7 @@ async fn delete_listed_versions(
         let audit = request.audit.split_off_key(&object.key, object.version_id.as_deref());
         let result = key_check
             .repeat_before_write()
-            .and_then(|()| delete_listed_object(request, times, &object, repetition_count))
+            .and_then(|()| delete_listed_object(request, signed, &object, repetition_count))
             .await;
         audit.record_outcome(result.as_ref().map(|deletion| Effect {
             version_id: deletion.version.map(|id| id.to_string()),
@@ -230,13 +236,14 @@ async fn delete_listed_versions(
 
 async fn delete_listed_object(
     request: &Request,
-    times: RequestTimes,
+    signed: &SignedRequest,
     object: &ObjectElement,
     repetition_count: usize,
 ) -> Result<Deletion> {
     let (key, version) = object.parse_target(&request.target.bucket)?;
     let if_match = object.etag.as_deref().map(parse_etag_pattern);
-    let conditions = WriteConditions { if_match, request_times: Some(times), ..Default::default() };
+    let conditions =
+        WriteConditions { if_match, signed_request: Some(signed.clone()), ..Default::default() };
     delete_key(request, &key, version, conditions, repetition_count).await
 }
 

@@ -11,9 +11,8 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::{Payload, UploadSource};
 use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::ChecksumFields;
-use crate::protocol::client::can_resend_body;
 use crate::protocol::conditions::{format_etag, parse_write_conditions};
-use crate::protocol::invocation::{compute_invocation, compute_request_times};
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version};
 use crate::request::Request;
 use crate::response::{Response, ResponseExt};
@@ -31,7 +30,7 @@ impl WriteGuard {
         let mut conditions = parse_write_conditions(&request.head.headers)?;
         authorize_conditions(request, &request.target, &conditions)?;
         let denial = request.require_right(&request.target, Right::Overwrite).err();
-        conditions.request_times = Some(compute_request_times(request));
+        conditions.signed_request = Some(request.to_signed_request());
         conditions.protects_null_version = denial.is_some();
         let denial = denial.filter(|_| conditions.if_none_match != Some(ETagPattern::Any));
         if denial.is_some() {
@@ -90,10 +89,8 @@ pub async fn store_object(
         arrival: request.arrival,
         // Without this, a client that sends no invocation id could not repeat a write.
         replaces_identical_object: guard.denial.is_some() && !has_condition && source.is_none(),
-        has_stalled_body: request.has_stalled_body.clone(),
+        watch: Some(request.watch.clone()),
         client_left: request.client_left.clone(),
-        can_resend_body: request.head.headers.contains_key("x-amz-copy-source")
-            || can_resend_body(&request.head.headers),
         source,
     };
     let object =

@@ -5,7 +5,7 @@ use http::StatusCode;
 
 use crate::error::Result;
 use crate::payload::Payload;
-use crate::protocol::invocation::{compute_invocation, compute_request_times};
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::tags::{MAX_OBJECT_TAG_COUNT, Tags, format_tagging, parse_tagging};
 use crate::protocol::versions::VERSION_HEADER;
 use crate::request::Request;
@@ -33,11 +33,11 @@ pub async fn delete_tags(request: &Request) -> Result<Response> {
 pub async fn change_attributes(request: &Request, change: AttributeChange) -> Result<Response> {
     let (gateway, id) = (request.get_gateway(), request.get_version_id()?);
     let mut response = Response::default();
-    let (invocation, times) =
-        (compute_invocation(request, id), Some(compute_request_times(request)));
+    let invocation = compute_invocation(request, id);
+    let signed = request.to_signed_request();
     request.transfer_permit_if_blocked(0).await?;
     let version =
-        gateway.change_attributes(&request.target, id, &change, invocation, times).await?;
+        gateway.change_attributes(&request.target, id, &change, invocation, Some(&signed)).await?;
     response.set_optional_header(VERSION_HEADER, version);
     Ok(response)
 }

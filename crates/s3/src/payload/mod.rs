@@ -116,7 +116,7 @@ impl Payload {
     }
 
     fn into_body(self, request: &Request, mut monitor: RateMonitor) -> Result<VerifiedBody> {
-        monitor.has_stalled = request.has_stalled_body.clone();
+        monitor.watch = Some(request.watch.clone());
         let headers = &request.head.headers;
         let length = self.get_decoded_length(request)?;
         let needs_continue = match request.get_header("expect")? {

@@ -1,10 +1,9 @@
 //! The body of a part, object or copy, as the gateway's permit protocol sees it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_admission::{BodyOrigin, BodySpeed};
+use barrow_admission::BodyOrigin;
 use barrow_gateway::{BodySource, UploadChecksum, WriteError};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
@@ -108,13 +107,6 @@ impl Body for UploadSource<'_> {
         let key_check =
             self.key_check.as_mut().expect("a request is authorized before its body is read");
         key_check.repeat_before_write().await.map_err(|failure| self.body.retain_failure(failure))
-    }
-
-    async fn wait_for_disconnect(&mut self, duration: Duration) -> Result<(), BodyError> {
-        // The request keeps its permit, so its client gets only the share of a slow one.
-        self.origin.progress.set_speed(BodySpeed::Slow);
-        tokio::time::sleep(duration).await;
-        self.repeat_key_check().await
     }
 }
 

@@ -1,9 +1,7 @@
 //! `amz-sdk-invocation-id`, which an SDK repeats in every attempt of one call.
 
-use std::sync::atomic::Ordering::Relaxed;
-
-use barrow_gateway::{BucketCall, BucketSignature};
-use barrow_protocol::records::{Attempt, Delivery, Invocation, InvocationId, RequestTimes};
+use barrow_gateway::BucketCall;
+use barrow_protocol::records::{Attempt, BucketSignature, Invocation, InvocationId};
 use barrow_types::{Timestamp, VersionId};
 
 use super::client::{InvocationIdKind, find_attempt_number};
@@ -37,22 +35,9 @@ pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Opti
 pub fn compute_bucket_call(request: &Request, document: &[u8]) -> BucketCall {
     let detail = (request.head.uri.query(), document);
     let signature = BucketSignature {
-        times: compute_request_times(request),
-        arrival: request.arrival,
+        request: request.to_signed_request(),
         change_digest: InvocationId::from_identity(&(request.head.method.as_str(), detail)),
     };
     let invocation = compute_invocation(request, None).map(|it| it.with_detail(&detail));
     BucketCall { invocation, signature: Some(signature) }
-}
-
-/// A presigned URL does not tell when it was sent, so it counts as signed at its arrival.
-pub fn compute_request_times(request: &Request) -> RequestTimes {
-    let now = request.get_gateway().cluster.peer_clocks.compare_clocks().median;
-    let arrived_at = now.subtract_duration(request.arrival.elapsed());
-    let signed_at =
-        find_signing_time(&request.head.headers).map_or(arrived_at, Timestamp::from_system_time);
-    let has_stalled = request.has_stalled_body.load(Relaxed);
-    RequestTimes::new(signed_at, arrived_at, compute_invocation(request, None).map(|it| it.id))
-        .with_delivery(if has_stalled { Delivery::Stalled } else { Delivery::Normal })
-        .with_waiting_since(Some(request.arrival.into_std()))
 }

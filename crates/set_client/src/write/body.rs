@@ -1,7 +1,5 @@
 //! The source of a part's bytes.
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use barrow_hashing::Crc64;
 use barrow_protocol::StoreError;
@@ -22,13 +20,6 @@ pub trait Body: Send {
 
     /// After [`Self::finish`], fails if the client may no longer write.
     async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
-        Ok(())
-    }
-
-    /// After [`Self::finish`], waits for `duration`, in which a closing connection cancels the request.
-    /// Fails if the client may no longer write.
-    async fn wait_for_disconnect(&mut self, duration: Duration) -> Result<(), BodyError> {
-        tokio::time::sleep(duration).await;
         Ok(())
     }
 }

@@ -9,10 +9,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Attempt, Invocation, InvocationId};
-use barrow_types::{Timestamp, mark_rare_branch};
+use barrow_types::{NodeId, Timestamp, mark_rare_branch};
 use tokio::time::sleep;
 
-use super::{Connection, SIGNING_RESOLUTION, is_retryable, retry_request, send_request};
+use super::{
+    Connection, SIGNING_RESOLUTION, is_retryable, retry_request, send_request, send_request_to,
+};
 use crate::model::Interval;
 use crate::workload::Workload;
 
@@ -57,7 +59,26 @@ impl Workload<'_> {
     where
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let (start, result) = (self.advance_tick(), send_request(self.world, request).await);
+        self.time_reply(send_request(self.world, request)).await
+    }
+
+    /// Sends one attempt to `node`.
+    pub async fn send_once_to<T: Send, F>(
+        &self,
+        node: NodeId,
+        request: impl FnOnce(Connection) -> F,
+    ) -> Reply<T>
+    where
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        self.time_reply(send_request_to(self.world, node, request)).await
+    }
+
+    async fn time_reply<T>(
+        &self,
+        attempt: impl Future<Output = Result<T, StoreError>>,
+    ) -> Reply<T> {
+        let (start, result) = (self.advance_tick(), attempt.await);
         let has_unknown_outcome = matches!(result, Err(StoreError::OutcomeUnknown));
         Reply {
             interval: Interval { start, end: self.advance_tick() },

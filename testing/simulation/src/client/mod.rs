@@ -2,6 +2,7 @@
 
 mod body;
 mod calls;
+mod signatures;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,8 +90,8 @@ impl Connection {
 
 /// Returns whether an S3 client gets 500 or 503.
 pub fn is_retryable(error: &StoreError) -> bool {
-    use StoreError::{OutcomeUnknown, StalePart};
-    error.is_transient() || matches!(error, OutcomeUnknown | StalePart { .. })
+    use StoreError::{OutcomeUnknown, StalePart, StaleRequest};
+    error.is_transient() || matches!(error, OutcomeUnknown | StalePart { .. } | StaleRequest)
 }
 
 /// Runs `request` on a random running node, and seldom on a paused one, as a load balancer does.

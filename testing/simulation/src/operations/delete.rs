@@ -54,6 +54,12 @@ async fn delete_current_object(
         key.record_effect(Effect::Exclude(KeyState::Object(content.id)), reply.interval);
         return Ok(None);
     }
+    record_marker(key, &reply);
+    workload.accept_reply(&key.bucket, reply)
+}
+
+/// Records the delete marker that a deletion without a version id may have added.
+pub(super) fn record_marker(key: &Key, reply: &Reply<Deletion>) {
     if let Some(interval) = reply.find_effect_interval() {
         let id = reply.result.as_ref().ok().map(|it| it.version.unwrap_or(VersionId::Null));
         let write = VersionWrite {
@@ -65,7 +71,6 @@ async fn delete_current_object(
         };
         key.versions.borrow_mut().record_write(write);
     }
-    workload.accept_reply(&key.bucket, reply)
 }
 
 pub async fn delete_any_version(workload: &Workload<'_>, key: &Key) -> Result<Option<Deletion>> {

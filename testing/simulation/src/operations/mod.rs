@@ -16,6 +16,7 @@ mod null_versions;
 pub mod outages;
 mod preemption;
 pub mod put;
+mod resumed_requests;
 pub mod revocation;
 pub mod risks;
 pub mod settings;
@@ -74,6 +75,7 @@ const OPERATIONS: &[Group] = &[
             3 ANY upload::races::move_empty_key,
             4 ANY delete::delete_object,
             2 ANY delete::delete_conditionally,
+            2 ANY resumed_requests::overtake_interrupted_deletion,
             2 ANY upload::copies::copy_object,
             2 ANY upload::copies::copy_part,
             5 ANY get::get_object,

@@ -5,20 +5,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use barrow_gateway::{BucketCall, BucketSignature, Gateway};
+use barrow_gateway::Gateway;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{Propose, ReadVote};
 use barrow_protocol::records::{
-    BucketChange, BucketCopy, BucketRecord, BucketSettings, Invocation, InvocationId, RequestTimes,
-    VersioningStatus,
+    BucketChange, BucketCopy, BucketRecord, Invocation, VersioningStatus,
 };
 use barrow_types::{ObjectKey, RegisterId, SET_SIZE, SetId};
-use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::pause::put_object;
-use super::{ONE_SET, delay_calls, delay_method, drop_calls, run_test, run_test_with_parameters};
+use super::{delay_calls, drop_calls, run_test, run_test_with_parameters};
 use crate::world::{Parameters, World};
 
 /// More than the phases of consensus that any change needs in a cluster of 3 sets.
@@ -217,54 +215,4 @@ fn changes_without_an_invocation_displace_no_answer_during_an_upgrade() -> Resul
         }
         Ok(())
     })
-}
-
-/// Runs 6 concurrent writers of one bucket's tags. Returns the arrival of each request, and its
-/// index in the order of the applied changes.
-fn run_concurrent_changes(seed: u64) -> Result<Vec<(Instant, Result<usize, StoreError>)>> {
-    run_test(seed, ONE_SET, async |workload| {
-        let (world, name) = (workload.world, &workload.keys[0].name.bucket);
-        delay_method(world, Propose::METHOD, Duration::from_millis(100));
-        let change_tags = async |index: usize| {
-            let gateway = world.get_endpoint(world.nodes[index % 3]).node.gateway.clone();
-            let (arrival, now) = (Instant::now(), get_gateway(world).environment.get_timestamp());
-            let signature = Some(BucketSignature {
-                times: RequestTimes::new(now, now, None),
-                arrival,
-                change_digest: InvocationId::from_identity(&index),
-            });
-            let change_index = AtomicUsize::new(0);
-            let add_tag = |settings: &mut BucketSettings| {
-                change_index.store(settings.tags.len(), Ordering::Relaxed);
-                settings.tags.insert(index.to_string(), String::new());
-                Ok(())
-            };
-            let call = BucketCall { invocation: None, signature };
-            let result = gateway.change_bucket_settings(name, call, add_tag).await;
-            (arrival, result.map(|()| change_index.into_inner()))
-        };
-        Ok(stream::iter(0..24).map(&change_tags).buffer_unordered(6).collect().await)
-    })
-}
-
-#[test]
-fn contended_change_undoes_none_that_can_have_followed_its_timeout() -> Result<()> {
-    const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
-    for seed in 0..4 {
-        let changes = run_concurrent_changes(seed)?.into_iter();
-        let applied = Vec::from_iter(changes.filter_map(|(arrival, it)| Some((arrival, it.ok()?))));
-        ensure!(applied.len() > 1, "seed {seed} applies {} changes", applied.len());
-        for &(arrival, index) in &applied {
-            let undone = applied.iter().find(|it| it.0 >= arrival + CLIENT_TIMEOUT && it.1 < index);
-            ensure!(undone.is_none(), "with seed {seed}, change {index} undoes {undone:?}");
-        }
-    }
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn concurrent_changes_with_correct_clocks_are_not_stale() {
-    let changes = run_concurrent_changes(0).unwrap();
-    assert!(changes.iter().all(|it| it.1 != Err(StoreError::StaleRequest)), "known issue");
 }

@@ -22,6 +22,7 @@ mod read_only_disks;
 mod reads;
 mod recovery;
 mod repair_order;
+mod request_order;
 mod resets;
 mod status;
 mod timeouts;

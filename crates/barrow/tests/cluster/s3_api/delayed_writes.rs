@@ -1,29 +1,28 @@
 //! Changes of a key that arrive after one with a later signature.
 
-use std::cell::Cell;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Part, PayloadMode, Request, Upload};
 use barrow_testkit::{Cluster, Disk, wait_until};
-use futures::future::try_join_all;
+use barrow_types::{ObjectKey, RegisterId, SetId};
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::audit_log::wait_for_line;
 use super::privileges::{build_copy, build_deletion};
 use super::repeats::RequestExt;
-use super::revocation::{KEY_ID, add_key, create_key_client};
-use super::wire::{CONTINUE, RawConnection, sign_head, sign_head_at};
+use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
 use crate::completion_rebuilds::upload_with_seven_holders;
+use crate::lost_sets::{LOST_SET, Site};
 use crate::{BUCKET, KIB, repeat_until_conclusive};
 
 fn sign_earlier(request: &Request, age_seconds: u64) -> Request {
     request.clone().with_signing_time(SystemTime::now() - Duration::from_secs(age_seconds))
 }
 
-fn format_part_list(etag: &str) -> String {
+pub(super) fn format_part_list(etag: &str) -> String {
     format!(
         "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>\
          </CompleteMultipartUpload>"
@@ -97,29 +96,6 @@ async fn delayed_put_with_a_digest_is_refused_although_its_connection_stays_open
     Ok(())
 }
 
-#[tokio::test]
-async fn stale_stream_is_applied_only_if_its_client_stays_connected() -> Result<()> {
-    let (cluster, client) = start_small_cluster(&[("admission.permits", "1")]).await?;
-    client.put_object(BUCKET, "object", "later").await?;
-    let start_put = async || {
-        let headers =
-            [("content-length", "1"), ("expect", "100-continue"), ("user-agent", "rclone/v1")];
-        let signed_at = SystemTime::now() - Duration::from_mins(10);
-        let head = sign_head_at(&cluster, "PUT /masters/object", &headers, signed_at)?;
-        let mut connection = RawConnection::open(&cluster, &head).await?;
-        connection.expect_response(CONTINUE).await?;
-        anyhow::Ok(connection)
-    };
-    start_put().await?.send_bytes(b"a").await?;
-    // This request gets the only permit once the abandoned one has ended.
-    let mut connection = start_put().await?;
-    assert_eq!(client.get_object(BUCKET, "object").await?, "later");
-    connection.send_bytes(b"b").await?;
-    connection.expect_response("200 OK").await?;
-    assert_eq!(client.get_object(BUCKET, "object").await?, "b");
-    Ok(())
-}
-
 /// Returns a PutObject of `agent` with a clock that is behind, whose body may be a stream.
 pub fn build_stale_stream(key: &str, agent: &str) -> Request {
     let request = build_request(Method::PUT, key).with_header("user-agent", agent);
@@ -127,46 +103,14 @@ pub fn build_stale_stream(key: &str, agent: &str) -> Request {
 }
 
 #[tokio::test]
-async fn stale_stream_publishes_nothing_after_the_revocation_of_its_key() -> Result<()> {
-    const DISCONNECT_DELAY: Duration = Duration::from_secs(2);
-    repeat_until_conclusive("the key is revoked while the request waits", async || {
-        let (cluster, client) = start_small_cluster(&[]).await?;
-        add_key(&cluster).await?;
-        client.put_object(BUCKET, "object", "later").await?;
-        let (key_client, request) =
-            (create_key_client(&cluster, 0)?, build_stale_stream("object", "mc"));
-        let started_at = Instant::now();
-        let send_request =
-            async { anyhow::Ok((key_client.send_once(&request).await?, started_at.elapsed())) };
-        let revoke_key = async {
-            sleep(Duration::from_millis(300)).await;
-            cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
-            Ok(started_at.elapsed())
-        };
-        let ((reply, reply_delay), revocation_delay) = tokio::try_join!(send_request, revoke_key)?;
-        if revocation_delay >= DISCONNECT_DELAY {
-            return Ok(false);
-        }
-        assert!(!reply.status.is_success());
-        assert_eq!(client.get_object(BUCKET, "object").await?, "later");
-        // An earlier reply means that the revocation has preceded the wait.
-        Ok(reply_delay >= DISCONNECT_DELAY)
-    })
-    .await
-}
-
-#[tokio::test]
-async fn stale_streams_of_one_client_leave_permits_free() -> Result<()> {
-    let (cluster, _) = start_small_cluster(&[("admission.permits", "4")]).await?;
-    let (client, keys) = (cluster.create_node_client(0), ["a", "b", "c", "d"]);
-    for key in keys {
-        cluster.create_node_client(1).put_object(BUCKET, key, "later").await?;
+async fn delayed_stream_is_refused_although_its_connection_stays_open() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    for (key, agent) in [("first", "rclone/v1"), ("second", "mc")] {
+        let delayed = build_stale_stream(key, agent);
+        client.put_object(BUCKET, key, "later").await?;
+        assert_eq!(cluster.create_node_client(0).send_once(&delayed).await?.status, 503);
+        assert_eq!(client.get_object(BUCKET, key).await?, "later");
     }
-    let send_stream = async |key| client.send(&build_stale_stream(key, "mc")).await;
-    send_stream("a").await?;
-    try_join_all(keys.map(&send_stream)).await?;
-    let metrics = cluster.get_node_metrics(0).await?;
-    assert!(metrics.sum_values("barrow_admission_permits_in_use_peak") < 4.0);
     Ok(())
 }
 
@@ -209,18 +153,9 @@ async fn delayed_change_of_a_bucket_undoes_no_later_one() -> Result<()> {
     })
     .await?;
 
-    // CreateBucket waits only 2 s for the signing order. With an equal age, a trial would be a retry.
-    let age_seconds = Cell::new(100);
-    repeat_until_conclusive("a delayed CreateBucket is refused", async || {
-        client.delete_bucket(BUCKET).await?;
-        age_seconds.update(|age| age + 10);
-        let creation = sign_earlier(&build_request(Method::PUT, ""), age_seconds.get());
-        let started_at = Instant::now();
-        let is_refused = client.send_once(&creation).await?.status == 503;
-        assert!(is_refused || started_at.elapsed() >= Duration::from_secs(2));
-        Ok(is_refused)
-    })
-    .await?;
+    client.delete_bucket(BUCKET).await?;
+    let creation = sign_earlier(&build_request(Method::PUT, ""), 100);
+    assert_eq!(client.send_once(&creation).await?.status, 503);
     assert_eq!(get_code(client.list_objects(BUCKET, "").await), "NoSuchBucket");
     Ok(())
 }
@@ -341,4 +276,26 @@ async fn abandoned_complete_replaces_an_earlier_write_whose_clock_was_ahead() {
     abandon_complete(&cluster, &upload, &parts[0]).await.unwrap();
     finish_complete(&cluster).await.unwrap();
     assert!(client.get_object(BUCKET, "master").await.unwrap() != "earlier", "known issue");
+}
+
+#[tokio::test]
+async fn delayed_creation_revives_no_bucket_while_another_set_is_down() -> Result<()> {
+    let site = Site::start().await?;
+    // Release 0.4.0 has stored the order of such a bucket on the set that stops.
+    let has_empty_key_on_other_set = |name: &String| {
+        [RegisterId::for_bucket(name), RegisterId::for_key(&ObjectKey::new(name, ""))]
+            .map(|id| site.config.map.get_set(id))
+            == [SetId(0), LOST_SET]
+    };
+    let name =
+        (0..).map(|index| format!("deleted{index}")).find(has_empty_key_on_other_set).unwrap();
+    let client = site.cluster.create_node_client(site.list_nodes(SetId(0))[0]);
+    client.create_bucket(&name).await?;
+    client.delete_bucket(&name).await?;
+    site.cluster.kill_nodes(site.list_nodes(LOST_SET)).await?;
+    let creation = sign_earlier(&Request::new(Method::PUT, format!("/{name}")), 600);
+    assert_eq!(client.send_once(&creation).await?.status, 503);
+    let head = Request::new(Method::HEAD, format!("/{name}"));
+    assert_eq!(client.send_once(&head).await?.status, 404);
+    Ok(())
 }

@@ -25,6 +25,7 @@ mod part_access;
 pub mod part_attempts;
 mod privileges;
 pub mod repeats;
+mod resumed_requests;
 pub mod revocation;
 mod slow_bodies;
 mod versions;

@@ -69,6 +69,18 @@ impl RawConnection {
         Ok(response)
     }
 
+    /// Like [`Self::read_response`], but also waits for the last chunk of an early 200.
+    pub async fn read_whole_response(&mut self) -> Result<String> {
+        let mut response = self.read_response().await?;
+        while response.contains("transfer-encoding: chunked")
+            && !response.ends_with("\r\n0\r\n\r\n")
+        {
+            let size = timeout(IO_TIMEOUT, self.0.read_line(&mut response)).await??;
+            anyhow::ensure!(size > 0, "the connection closed after {response:?}");
+        }
+        Ok(response)
+    }
+
     pub async fn expect_response(&mut self, expected_text: &str) -> Result<String> {
         let response = self.read_response().await?;
         anyhow::ensure!(response.contains(expected_text), "no {expected_text:?} in {response:?}");

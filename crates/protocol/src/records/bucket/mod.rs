@@ -4,6 +4,7 @@ mod copy;
 mod cors;
 mod lifecycle;
 mod settings;
+mod signing_order;
 #[cfg(test)]
 mod tests;
 mod v1;
@@ -21,9 +22,11 @@ pub use self::copy::BucketCopy;
 pub use self::cors::CorsRule;
 pub use self::lifecycle::*;
 pub use self::settings::*;
+pub use self::signing_order::BucketSignature;
 pub use self::v2::{BucketCopy as BucketCopyV1, BucketRecord as BucketRecordV2};
 pub use self::versioning::*;
 use super::invocations::{Invocation, InvocationLog};
+use super::order::SigningOrder;
 use crate::error::StoreError;
 
 /// Distinguishes a bucket from earlier buckets of the same name.
@@ -115,7 +118,10 @@ pub struct BucketRecord {
 barrow_types::optional_fields! {
     /// The fields that the bucket record has gained since its last format version.
     #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
-    pub struct BucketFields {}
+    pub struct BucketFields {
+        /// It outlives the bucket. `None` until the first ordered change in cluster version 5.
+        20 => signing_order: Option<SigningOrder>,
+    }
 }
 
 impl Versioned for BucketRecord {

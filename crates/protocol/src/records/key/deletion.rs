@@ -10,7 +10,7 @@ use crate::records::conditions::WriteConditions;
 use crate::records::version::{Version, VersionLabel, VersioningState, WritePolicy};
 
 /// The default value is a plain DeleteObject.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default)]
 pub struct DeleteRequest {
     /// The version to delete permanently. With `None`, a bucket with versioning adds a delete marker.
     pub version: Option<VersionId>,
@@ -77,11 +77,12 @@ impl KeyRecord {
         view: &ArchiveView,
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
-        let times = request.conditions.request_times;
-        if let Some(times) = times {
-            self.check_deletion_order(times, request.version)?;
+        let signed = request.conditions.signed_request.as_ref();
+        if let Some(signed) = signed {
+            self.check_deletion_order(signed, request.version)?;
         }
-        self.apply_deletion(request, policy, view, confirmed).inspect(|_| self.record_change(times))
+        self.apply_deletion(request, policy, view, confirmed)
+            .inspect(|_| self.record_change(signed))
     }
 
     fn apply_deletion(

@@ -6,7 +6,7 @@ use barrow_types::{Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
-use super::signing_order::SigningOrder;
+use crate::records::SigningOrder;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Extension {

@@ -46,7 +46,6 @@ use self::history::History;
 pub use self::import::{ImportTarget, RetiredVersion};
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
-pub use self::signing_order::{Delivery, RequestTimes, SIGNING_RESOLUTION};
 use self::unflushed::CommitTime;
 pub use self::upload::*;
 pub use self::v2::KeyRecord as KeyRecordV2;
@@ -360,7 +359,7 @@ impl KeyRecord {
         let initiated = self.uploads[index].get_settings().map_or(object.modified, |it| it.created);
         let etag = object.etag;
         let add_object = |record: &mut Self| record.add_object(object, initiated, policy);
-        self.apply_in_order(conditions.request_times, &etag, add_object)?;
+        self.apply_in_order(conditions.signed_request.as_ref(), &etag, add_object)?;
         let published = self.describe_object().expect("the object has just been added");
         if self.uploads.remove(index).get_settings().is_some() {
             let completion = LoggedCompletion { id, digest, object: published.clone() };

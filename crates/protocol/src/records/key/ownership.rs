@@ -17,7 +17,7 @@ use barrow_types::{ObjectKey, SetGeneration, SetId, Timestamp, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
-use super::signing_order::SigningOrder;
+use crate::records::SigningOrder;
 use crate::records::invocations::InvocationLog;
 
 /// Identifies one period of ownership. It is random, so it does not repeat after a set is reset.

@@ -33,6 +33,7 @@ fn deleted_bucket_has_no_object() {
     for requests in [
         &[DELETE, DELETE, Step::BeginPut(OTHER)][..],
         &[DELETE, Step::Finish, Step::BeginPut(HOME)],
+        &[DELETE, Step::RefuseStale, Step::Create, Step::BeginPut(OTHER)],
         &[DELETE, Step::Create, Step::BeginPut(ADDED), Step::ListExpansion],
         &[DELETE, Step::Create, Step::Finish, Step::BeginPut(OTHER), Step::LoseHome],
     ] {
@@ -46,6 +47,7 @@ fn copy_that_a_request_uses_is_safe() {
         &[ENABLE, SUSPEND, Step::Finish, Step::ListExpansion][..],
         &[ENABLE, DELETE, Step::Create, Step::ListExpansion],
         &[ENABLE, SUSPEND, Step::LoseHome],
+        &[ENABLE, SUSPEND, Step::RefuseStale, Step::ListExpansion],
     ] {
         assert_safe(run_checker(create_scenario(None, requests)));
     }

@@ -1,8 +1,11 @@
 //! The steps of each request. One step reads or changes one register.
 
+use std::sync::Arc;
+
 use barrow_protocol::records::{
-    BucketChange, BucketInfo, BucketRecord, CompletionEpoch, CompletionStart, Invocation,
-    PartListDigest, WriteConditions,
+    BucketChange, BucketInfo, BucketRecord, BucketSignature, CompletionEpoch, CompletionStart,
+    Delivery, Invocation, InvocationId, PartListDigest, RequestTimes, SignedRequest, SigningOrder,
+    WriteConditions,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::{ManifestHash, NodeId, ObjectKey, SetGeneration, Timestamp, UploadId};
@@ -32,6 +35,29 @@ impl Request {
     }
 }
 
+/// Offers `home` a change that was signed a minute before its latest one. Only the order may change.
+fn refuse_stale_request(home: &mut BucketRecord, invocation: Invocation) {
+    let now = Timestamp(60_000);
+    let sign_request = |signed_at| {
+        SignedRequest::new(RequestTimes::new(signed_at, now, None), Arc::new(Delivery::default()))
+    };
+    let mut order = SigningOrder::default();
+    order.record_change(&sign_request(now));
+    let change_digest = InvocationId::from_identity(&());
+    let signature = BucketSignature { request: sign_request(Timestamp(0)), change_digest };
+    let expected = (home.get_bucket().cloned(), home.get_pending_change().cloned());
+    _ = home.apply_in_order(&signature, &order, |record| match record.get_bucket() {
+        Some(_) => record.begin_change(
+            NAME,
+            record.get_revision(),
+            invocation,
+            Ok(BucketChange::ProposedDeletion),
+        ),
+        None => record.create_bucket(NAME, "", Timestamp(0), &Default::default()),
+    });
+    assert_eq!((home.get_bucket().cloned(), home.get_pending_change().cloned()), expected);
+}
+
 /// Each variant is the request's next step.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
@@ -44,6 +70,8 @@ pub enum Step {
 
     Create,
     Begin(Request),
+    /// A delayed request to delete or create the bucket.
+    RefuseStale,
     /// The replicator finds a pending change.
     Finish,
     /// Stores the record on the sets of the map from the index on, and then reads the map again.
@@ -174,7 +202,7 @@ impl State {
     ) -> Option<Step> {
         let is_reordered = flaw == Some(Flaw::ObjectsScannedBeforeUploads);
         let after_uploads = if is_reordered { Step::Advance } else { Step::ScanObjects };
-        if matches!(step, Step::Begin(_) | Step::Finish) {
+        if matches!(step, Step::Begin(_) | Step::RefuseStale | Step::Finish) {
             self.read_home(flaw);
         }
         let home = &mut self.records[HOME];
@@ -191,6 +219,10 @@ impl State {
                     Some(Flaw::HomeAdvancesAlone) => Step::Advance(home.clone()),
                     _ => self.continue_change(invocation),
                 }
+            }
+            Step::RefuseStale => {
+                refuse_stale_request(home, invocation);
+                Step::Ended
             }
             Step::Finish => match home.get_pending_change()? {
                 BucketChange::Frozen(_) => Step::Advance(home.clone()),
