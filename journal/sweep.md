@@ -90,3 +90,34 @@ The first 24 ran again with hedged writes, which raised their median from 90% to
   had spent attempts on `SlowDown`, and then got 500.
 - Seeds 5077 and 5083 failed 22 masters with `SlowDown`. Their bytes in flight take 97 to 100 s to write.
 - Seed 5083 reached 124%, so the roofline of a moving dead disk can be too low.
+
+## A roofline that is a bound
+
+Seed 5083 had reached 124%. The roofline described a store without buffers, and subtracted the rebuilds that such a
+store needs when a fault moves. Every shard that Barrow kept for a while was therefore a gain beyond it, and a
+store that keeps missed shards on purpose would exceed it in every such case. It also charged three chances of
+failure to each shard and the mean delay of late writes, although retries and hedged writes avoid both.
+
+| Option | Verdict |
+|---|---|
+| Model the store's real budget of shards | The bound would move with a setting, and needs a policy for what to discard |
+| The rate at which all 12 disks can hold everything, 92% for one moving fault | A store that accepts 11 holders exceeds it |
+| The sum of each second's quorum rate | Eight disks can write ahead during a gap in the quorum, by as many parts as there are permits. In a case with 10 parts a second that is 38 s |
+| **The quorum rate of each disk's total, and at most the rate of a healthy disk** | A bound for any buffer. It also deletes the choice of holders and the rebuild model |
+
+The price is that the bound allows 9 holders. A store that insists on 12 reaches at most 92% of it under one moving
+outage, and 83% under two. So each result now lists the holders at publication. The straggler budget had not been
+scaled with the parts, and held 16,000 shards of the smallest ones. It is now 512 shards.
+
+The roofline also decides which draws are rejected as overload. Of the seeds 5001 to 5102, only 5006 now gives another case.
+
+| Seed | Before | Now, one run at a load average of 170 on 32 cores |
+|---|---|---|
+| 5083 | 124% | 73% |
+| 5095 | 63% | 32% |
+
+Masters of real length and rolling restarts are new modes, so that the old seeds keep their cases. A rolling restart waits
+for `can-stop`, as the runbook does, and its times are therefore not part of the schedule. The roofline ignores it, since
+9 disks always remain. We first made it a target that all 12 nodes restart within the 240 s of load. Two cases reached 5
+and 8, and we do not know what an ideal store would need beside a disk with seconds of latency, so the count is only reported.
+A restarted node has no bandwidth cap until the sweep sets it again, which it does as soon as the node answers.

@@ -33,13 +33,21 @@ impl LocalClusterArguments {
 
     /// Describes a cluster with default settings, except that it accepts scaled-down parts.
     pub fn configure_cluster(&self) -> Result<ClusterBuilder> {
+        self.configure_cluster_with(|builder| builder)
+    }
+
+    /// As [`Self::configure_cluster`]. `--set` overrides the settings that `configure` adds.
+    pub fn configure_cluster_with(
+        &self,
+        configure: impl FnOnce(ClusterBuilder) -> ClusterBuilder,
+    ) -> Result<ClusterBuilder> {
         let builder = ClusterBuilder::new(std::env::current_exe()?)
             .with_parent_directory(self.dir.clone().unwrap_or_else(std::env::temp_dir))
             .with_setting("s3.min_part_size", "64KiB");
         Ok(self
             .settings
             .iter()
-            .fold(builder, |builder, (key, value)| builder.with_setting(key, value)))
+            .fold(configure(builder), |builder, (key, value)| builder.with_setting(key, value)))
     }
 }
 

@@ -140,6 +140,8 @@ impl fmt::Display for Restart {
 pub(super) struct Schedule {
     pub faults: Vec<Fault>,
     pub restarts: Vec<Restart>,
+    /// Stops each node in turn for this many seconds, when `barrow admin can-stop` allows it.
+    pub rolling_downtime_seconds: Option<u32>,
 }
 
 impl Schedule {
@@ -150,6 +152,11 @@ impl Schedule {
         fault.map(|fault| fault.condition).unwrap_or_default()
     }
 
+    pub fn has_restarts(&self) -> bool {
+        !self.restarts.is_empty() || self.rolling_downtime_seconds.is_some()
+    }
+
+    /// The times of a rolling restart are not known in advance, so this ignores it.
     pub fn is_node_down(&self, node: usize, second: u32) -> bool {
         self.restarts
             .iter()
@@ -158,8 +165,21 @@ impl Schedule {
 
     /// Returns whether a disk is up and has a normal condition in each of the first `second_count`.
     pub fn is_always_normal(&self, set: usize, node: usize, second_count: u32) -> bool {
-        (0..second_count).all(|second| {
-            !self.is_node_down(node, second) && self.get_condition(set, node, second).is_normal()
+        self.rolling_downtime_seconds.is_none()
+            && (0..second_count).all(|second| {
+                !self.is_node_down(node, second)
+                    && self.get_condition(set, node, second).is_normal()
+            })
+    }
+}
+
+impl fmt::Display for Schedule {
+    /// Starts a new line for each entry.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.faults.iter().try_for_each(|fault| write!(formatter, "\n{fault}"))?;
+        self.restarts.iter().try_for_each(|restart| write!(formatter, "\n{restart}"))?;
+        self.rolling_downtime_seconds.iter().try_for_each(|seconds| {
+            write!(formatter, "\neach node in turn drains, and is down for {seconds} s")
         })
     }
 }

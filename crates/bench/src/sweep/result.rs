@@ -19,8 +19,18 @@ const MAX_COMPLETE_SECONDS: f64 = 10.0;
 pub(super) struct ShardCounts {
     /// Absent from disks within 10% of their set's median when the uploads have ended.
     pub missed: u64,
-    /// On any disk. A node's count starts again when it restarts.
+    /// On any disk.
     pub rebuilt: u64,
+}
+
+/// The figures that come from the cluster instead of from its clients.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ClusterCounts {
+    pub shards: ShardCounts,
+    /// The masters by their holders at publication. It lacks those that a node published while draining.
+    pub holders: BTreeMap<String, u64>,
+    /// The nodes that a rolling restart had reached when the uploads ended.
+    pub rolling_restart_count: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,7 +45,8 @@ pub(super) struct CaseResult {
     masters_failed: usize,
     /// Corrupt or unreadable.
     masters_lost: usize,
-    shards: ShardCounts,
+    #[serde(flatten)]
+    counts: ClusterCounts,
     complete_p99_seconds: Option<f64>,
     failed_attempts: BTreeMap<String, u64>,
     first_error: Option<String>,
@@ -45,7 +56,7 @@ pub(super) struct CaseResult {
 }
 
 impl CaseResult {
-    pub fn new(case: &Case, recording: &Recording, shards: ShardCounts) -> Self {
+    pub fn new(case: &Case, recording: &Recording, counts: ClusterCounts) -> Self {
         let compute_set_capacity = |set: usize| {
             let masters = recording.masters.iter().filter(|master| master.set == Some(set as u32));
             let end_times = masters.map(|master| master.end_seconds);
@@ -67,7 +78,7 @@ impl CaseResult {
             masters_verified: count_masters(Outcome::Verified),
             masters_failed: count_masters(Outcome::Failed),
             masters_lost: count_masters(Outcome::Corrupt) + count_masters(Outcome::Unreadable),
-            shards,
+            counts,
             complete_p99_seconds: (complete.count > 0).then_some(complete.p99),
             failed_attempts: recording.failed_attempts.clone(),
             first_error: recording.masters.iter().find_map(|master| master.error.clone()),
@@ -79,7 +90,7 @@ impl CaseResult {
     }
 
     fn check_targets(&self, case: &Case) -> BTreeMap<String, bool> {
-        let is_standard = case.mode == Mode::Standard;
+        let is_standard = !matches!(case.mode, Mode::ManyBadDisks | Mode::Overload);
         let min_percent = if is_standard { MIN_STANDARD_PERCENT } else { MIN_DEGRADED_PERCENT };
         let is_complete_fast =
             self.complete_p99_seconds.is_some_and(|seconds| seconds < MAX_COMPLETE_SECONDS);
@@ -89,7 +100,7 @@ impl CaseResult {
             ("goodput", true, self.roofline_percent >= min_percent),
             ("failures", self.in_flight_seconds < OVERLOAD_SECONDS, self.masters_failed == 0),
             // A gateway that is killed loses the stragglers of parts that it has acknowledged.
-            ("redundancy", case.schedule.restarts.is_empty(), self.shards.missed == 0),
+            ("redundancy", !case.schedule.has_restarts(), self.counts.shards.missed == 0),
             ("complete", is_standard, is_complete_fast),
         ];
         let applicable = targets.into_iter().filter(|&(_, applies, _)| applies);
@@ -118,10 +129,16 @@ impl fmt::Display for CaseResult {
             self.masters_failed,
             self.masters_verified + self.masters_failed + self.masters_lost,
             self.in_flight_seconds,
-            self.shards.missed,
-            self.shards.rebuilt,
+            self.counts.shards.missed,
+            self.counts.shards.rebuilt,
             self.complete_p99_seconds.unwrap_or(f64::NAN),
         )?;
+        for (holder_count, master_count) in &self.counts.holders {
+            write!(formatter, ", {master_count} with {holder_count} holders")?;
+        }
+        if self.counts.rolling_restart_count > 0 {
+            write!(formatter, ", {} nodes restarted", self.counts.rolling_restart_count)?;
+        }
         let mut details = self.case.iter().chain(&self.first_error);
         details.try_for_each(|line| write!(formatter, "\n    {line}"))
     }
