@@ -2,12 +2,14 @@
 
 use anyhow::{Result, bail};
 use barrow_admin::calls::ChangeFaults;
-use barrow_disk::{FaultChange, Faults};
+use barrow_disk::{DeviceErrno, FaultChange, Faults};
 use barrow_types::{DiskId, NodeId};
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use humantime::parse_duration;
 use std::time::Duration;
+use strum::VariantNames;
 
 use crate::ConfigArgument;
 use crate::admin::{AdminClient, warn_of_failures};
@@ -58,18 +60,34 @@ pub struct FaultOptions {
     /// Share of operations that fail, from 0 to 1
     #[arg(long, value_name = "R")]
     error_rate: Option<f64>,
+    /// Error of the operations that fail [default: EIO]
+    #[arg(long, value_name = "NAME", ignore_case = true, value_parser = create_errno_parser())]
+    errno: Option<DeviceErrno>,
     /// Size that the disk appears to have
     #[arg(long, value_name = "SIZE")]
     capacity: Option<ByteSize>,
 }
 
+fn create_errno_parser() -> impl TypedValueParser<Value = DeviceErrno> {
+    PossibleValuesParser::new(DeviceErrno::VARIANTS).try_map(|name| name.parse::<DeviceErrno>())
+}
+
 pub async fn run_command(command: FaultCommand) -> Result<()> {
-    let (target, change) = match command {
-        FaultCommand::Set { target, options } => (target, FaultChange::Set(build_faults(options)?)),
-        FaultCommand::Clear(target) => (target, FaultChange::Clear),
-    };
+    match command {
+        FaultCommand::Set { target, options } => {
+            let faults = build_faults(&options)?;
+            if let Some(errno) = options.errno {
+                change_faults(&target, FaultChange::SetErrno(errno)).await?;
+            }
+            change_faults(&target, FaultChange::Set(faults)).await
+        }
+        FaultCommand::Clear(target) => change_faults(&target, FaultChange::Clear).await,
+    }
+}
+
+async fn change_faults(target: &FaultTarget, change: FaultChange) -> Result<()> {
     let config = target.config.load_config()?;
-    let disk = Some(target.disk).filter(|name| name != "all");
+    let disk = Some(target.disk.clone()).filter(|name| name != "all");
     if let Some(name) = disk.as_ref().filter(|name| config.map.find_disk(name).is_none()) {
         let example = config.map.get_disk_name(DiskId { node: NodeId(0), index: 0 });
         bail!("--disk {name:?}: the cluster has no such disk; its first disk is {example}");
@@ -83,7 +101,7 @@ pub async fn run_command(command: FaultCommand) -> Result<()> {
     Ok(())
 }
 
-fn build_faults(options: FaultOptions) -> Result<Faults> {
+fn build_faults(options: &FaultOptions) -> Result<Faults> {
     let faults = Faults {
         latency: options.latency,
         bandwidth: options.bandwidth.map(|size| size.as_u64()),

@@ -43,5 +43,6 @@ pub use retired::parse_retired_directory;
 pub use space::ShardPurpose;
 pub use state_file::StateFile;
 pub use volume::{
-    Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Volume,
+    DeviceErrno, Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock,
+    RunningSyncs, Volume,
 };

@@ -1,9 +1,11 @@
 //! Disks that still list their files, but cannot read or store a shard.
 
 use anyhow::Result;
+use barrow_testkit::wait_until;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::disks::wait_for_disk_state;
+use crate::operations::run_command;
 use crate::repair::{upload_master, verify_master, wait_for_status};
 use crate::start_cluster;
 
@@ -56,4 +58,22 @@ async fn disk_that_cannot_catch_up_reports_the_reason() -> Result<()> {
     cluster.kill_nodes(0..6).await?;
     cluster.start_node(0).await?;
     wait_for_disk_state(&cluster, 0, "catching_up", "but 8 are required").await
+}
+
+#[tokio::test]
+async fn disks_are_named_after_device_errors_other_than_eio() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    cluster.wait_until_healthy().await?;
+    // At this rate the retries would hide nearly every error from the probes.
+    for (disk, errno) in cluster.list_disks().iter().zip(["ENODATA", "ETIMEDOUT", "enolink"]) {
+        cluster.set_fault(&disk.id, &format!("--error-rate 0.05 --errno {errno}")).await?;
+    }
+    wait_until("status names the 3 disks", || async {
+        let (_, output) = run_command(&cluster, "admin status").await?;
+        let is_named = |index: usize| output.contains(&cluster.list_disks()[index].id);
+        Ok(output.contains("failing") && (0..3).all(is_named))
+    })
+    .await?;
+    cluster.clear_fault("all").await?;
+    cluster.wait_until_healthy().await
 }

@@ -90,9 +90,12 @@ impl DiskIo {
                 injector.change_faults(change).map(|()| self.get_device_errors().forget_errors())
             }
             (None, FaultChange::Clear) => Ok(()),
-            (None, FaultChange::Set(_)) => Err(DiskError::InvalidArgument(
-                "fault injection needs faults.enabled = true in this node's configuration".into(),
-            )),
+            (None, FaultChange::Set(_) | FaultChange::SetErrno(_)) => {
+                Err(DiskError::InvalidArgument(
+                    "fault injection needs faults.enabled = true in this node's configuration"
+                        .into(),
+                ))
+            }
         }
     }
 

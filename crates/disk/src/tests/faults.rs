@@ -32,6 +32,19 @@ async fn unnamed_faults_keep_their_values() {
 }
 
 #[tokio::test]
+async fn each_injected_errno_reaches_the_caller_and_counts_as_a_device_error() {
+    let fixture = Fixture::new().await;
+    for &errno in <DeviceErrno as strum::VariantArray>::VARIANTS {
+        fixture.io.change_faults(&FaultChange::SetErrno(errno)).unwrap();
+        fixture.set_faults(Faults { error_rate: Some(1.0), ..Faults::default() });
+        let job = |file_system: &dyn FileSystem| Ok(file_system.list_directory("")?);
+        let message = fixture.io.run_job(IoClass::Metadata, job).await.unwrap_err().to_string();
+        assert!(message.contains(&std::io::Error::from(errno).to_string()), "{message}");
+        assert!(fixture.io.has_recent_error(), "{errno:?}");
+    }
+}
+
+#[tokio::test]
 async fn bandwidth_is_shared_by_reads_and_writes() {
     let fixture = Fixture::new().await;
     let part = fixture.commit_part(1, 1, 800_000).await.unwrap();

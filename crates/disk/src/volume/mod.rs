@@ -24,6 +24,7 @@ use thread_pool::ThreadPool;
 
 use crate::report::Space;
 
+pub use device_errors::DeviceErrno;
 pub(crate) use device_errors::DeviceErrors;
 pub use faults::{FaultChange, Faults};
 pub use flushes::RunningSyncs;

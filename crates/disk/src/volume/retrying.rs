@@ -1,5 +1,5 @@
-//! Repeats the idempotent operations of a file system that fail with `EIO`, and adds the path to
-//! the errors that remain.
+//! Repeats the idempotent operations of a file system that fail with a device error, and adds the
+//! path to the errors that remain.
 //!
 //! Storing a manifest or catching up takes thousands of operations, so on a disk that fails one in
 //! a hundred they would never finish. An fsync is not repeated: after its failure the kernel marks
@@ -13,8 +13,9 @@ use barrow_buffer::FileBytes;
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use super::device_errors::DeviceErrors;
+use super::device_errors::{DeviceErrors, is_device_error};
 use super::flushes::{Flushes, UnsyncedWrites};
+use crate::error::is_read_only;
 use crate::{File, FileSystem, OpenMode, RootLock, Space};
 
 const ATTEMPT_COUNT: usize = 3;
@@ -53,7 +54,7 @@ fn retry_operation<T>(
 ) -> io::Result<T> {
     let mut operation = || errors.record_result(operation());
     (1..ATTEMPT_COUNT).fold(operation(), |result, _| match result {
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => operation(),
+        Err(error) if is_device_error(&error) && !is_read_only(&error) => operation(),
         result => result,
     })
 }
@@ -177,6 +178,54 @@ impl File for RetryingFile {
 mod tests {
     use super::*;
     use crate::DiskError;
+
+    /// Returns whether the device counts as failing after `errno`, and the number of attempts.
+    fn fail_operation(errno: Errno) -> (bool, usize) {
+        let (errors, mut attempt_count) = (DeviceErrors::default(), 0);
+        let result = retry_operation::<()>(&errors, || {
+            attempt_count += 1;
+            Err(errno.into())
+        });
+        assert!(result.is_err());
+        (errors.has_recent_error(), attempt_count)
+    }
+
+    #[test]
+    fn every_error_of_a_device_is_counted_and_retried() {
+        let block_layer_errnos = [
+            Errno::IO,
+            Errno::OPNOTSUPP,
+            Errno::TIMEDOUT,
+            Errno::NOLINK,
+            Errno::REMOTEIO,
+            Errno::BADE,
+            Errno::NODATA,
+            Errno::ILSEQ,
+            Errno::BUSY,
+            Errno::NODEV,
+            Errno::REMCHG,
+            Errno::TOOMANYREFS,
+            Errno::OVERFLOW,
+            Errno::TIME,
+            Errno::INVAL,
+        ];
+        let other_errnos = [
+            Errno::UCLEAN,
+            Errno::BADMSG,
+            Errno::NXIO,
+            Errno::NOMEDIUM,
+            Errno::SHUTDOWN,
+            Errno::STALE,
+            Errno::NOTCONN,
+        ];
+        for errno in block_layer_errnos.into_iter().chain(other_errnos) {
+            assert_eq!(fail_operation(errno), (true, ATTEMPT_COUNT), "{errno}");
+        }
+        assert_eq!(fail_operation(Errno::ROFS), (true, 1));
+        for errno in [Errno::NOENT, Errno::NOTEMPTY, Errno::NOSPC, Errno::MFILE, Errno::NOMEM] {
+            assert_eq!(fail_operation(errno), (false, 1), "{errno}");
+        }
+    }
 
     #[test]
     fn errors_name_the_path_and_the_errno_and_keep_their_meaning() {

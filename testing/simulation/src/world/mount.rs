@@ -7,12 +7,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use barrow_disk::{
-    Executor, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Space, Volume,
+    DeviceErrno, Executor, File, FileSystem, Job, OpenMode, RootLock, RunningSyncs, Space, Volume,
 };
 use barrow_runtime::Host;
 use barrow_types::mark_rare_branch;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use strum::VariantArray;
 use tokio::time::{Instant, sleep_until};
 
 use super::file_tree::{DamageKind, DirectoryInode, FileInode, Inode};
@@ -21,7 +22,6 @@ use super::{CAPACITY_BYTES, Drive, Process, RegisterFile};
 
 const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(6);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const EIO: i32 = 5;
 const ENOSPC: i32 = 28;
 const EROFS: i32 = 30;
 
@@ -59,9 +59,13 @@ impl Mount {
             self.process.kill();
         }
         if !self.process.is_alive() || random.generate_bool(faults.error_rate) {
-            return Err(io::Error::from_raw_os_error(EIO));
+            return Err(self.draw_device_error());
         }
         Ok(())
+    }
+
+    fn draw_device_error(&self) -> io::Error {
+        self.drive.random.choose_item(DeviceErrno::VARIANTS).into()
     }
 
     fn advance_crash_countdown(&self) {
@@ -80,7 +84,7 @@ impl Mount {
         self.begin_operation(!path.is_empty() && !is_register_file(path))?;
         let state = self.drive.state.lock();
         if state.faults.unreadable_directory.as_ref().is_some_and(|it| path.starts_with(it)) {
-            return Err(io::Error::from_raw_os_error(EIO));
+            return Err(self.draw_device_error());
         }
         state.other_root.as_ref().unwrap_or(&state.root).resolve_path(path)
     }
@@ -143,7 +147,7 @@ impl Mount {
                 }
             }
         }
-        Err(io::Error::from_raw_os_error(EIO))
+        Err(self.draw_device_error())
     }
 }
 
@@ -306,7 +310,7 @@ impl File for OpenFile {
         {
             mark_rare_branch!("a read hits a bad sector");
             damage.detection_time = Some(Instant::now());
-            return Err(io::Error::from_raw_os_error(EIO));
+            return Err(self.mount.draw_device_error());
         }
         content.read_bytes(buffer, offset)
     }

@@ -8,13 +8,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 pub use file_system::FaultyFileSystem;
 
 use self::capacity::Usage;
-use crate::{DiskError, DiskResult};
+use crate::{DeviceErrno, DiskError, DiskResult};
 
 /// A transfer up to this size uses bandwidth, but is interleaved with larger ones.
 const SMALL_TRANSFER_SIZE: u64 = 16 << 10;
@@ -35,7 +34,7 @@ pub struct Faults {
     pub straggle_delay: Option<Duration>,
     /// Blocks every operation until it is unset.
     pub stall: Option<bool>,
-    /// The probability that an operation fails with `EIO`.
+    /// The probability that an operation fails.
     pub error_rate: Option<f64>,
     /// The size of the disk in bytes.
     pub capacity: Option<u64>,
@@ -47,6 +46,8 @@ pub enum FaultChange {
     /// A field that is `None` keeps its value.
     Set(Faults),
     Clear,
+    /// Selects the error of the operations that `error_rate` fails.
+    SetErrno(DeviceErrno),
 }
 
 impl Faults {
@@ -100,6 +101,7 @@ enum Operation {
 #[derive(Default)]
 struct State {
     faults: Faults,
+    errno: DeviceErrno,
     /// When the operations that have reserved time on the disk end.
     busy_until: Option<Instant>,
     small_transfers_end: Option<Instant>,
@@ -126,11 +128,13 @@ impl FaultInjector {
 
     pub fn change_faults(&self, change: &FaultChange) -> DiskResult<()> {
         let mut state = self.state.lock();
-        let faults = match change {
-            FaultChange::Set(faults) => faults.fill_from(state.faults),
-            FaultChange::Clear => Faults::default(),
+        let (faults, errno) = match *change {
+            FaultChange::Set(faults) => (faults.fill_from(state.faults), state.errno),
+            FaultChange::SetErrno(errno) => (state.faults, errno),
+            FaultChange::Clear => Default::default(),
         };
         faults.validate_values()?;
+        state.errno = errno;
         if faults.capacity.is_none() {
             state.usage = Usage::default();
         }
@@ -152,7 +156,7 @@ impl FaultInjector {
         loop {
             self.changed.wait_while(&mut state, |state| state.faults.stall == Some(true));
             if draw_event(state.faults.error_rate) {
-                return Err(Errno::IO.into());
+                return Err(state.errno.into());
             }
             let delay = state.reserve_time(operation);
             if delay.is_zero() || self.changed.wait_for(&mut state, delay).timed_out() {
