@@ -14,7 +14,9 @@ It copies only a marker that it has read from a disk. A failed copy is retried a
 down to 9 holders. No format changes.
 
 **Cost.** An examination that finds a marker missing, also one that is still in flight, reads the key's register, and waits up to 1 s for
-one call to each such disk. That was not measured. `can-stop` and a coordinator of an earlier release still count only shards.
+one call to each such disk. That was not measured. At first `can-stop` still counted only shards, and approved a stop with 11 holders where status showed 9.
+It now omits each holder whose marker could not be copied, at once and without status's floor of 9, because a refusal only costs
+time (`stop_check_counts_no_shard_whose_marker_is_missing`).
 
 **Tests.** `backfill_restores_markers_so_that_losses_in_sequence_keep_the_replacement`,
 `only_an_existing_marker_of_a_decided_winner_is_reported_as_missing` and `failed_marker_copy_lowers_the_holder_count_and_is_retried`.

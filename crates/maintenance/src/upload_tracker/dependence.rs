@@ -32,14 +32,17 @@ impl Tracker {
                 let durable = part.holders & examined;
                 // A member that is not live may return with its shard.
                 let possible = part.holders | part.pending | !examined;
+                // A shard without its marker can pass for that of an unacknowledged attempt.
+                let trusted = unsuspected - part.unmarked;
                 Copies {
-                    durable: durable & unsuspected,
-                    expected: possible & unsuspected,
+                    durable: durable & trusted,
+                    expected: possible & trusted,
                     possible: possible | part.get_sources(),
                 }
             };
             let parts = entry.parts.iter().filter(|part| part.may_precede(barrier));
-            let copies = parts.map(get_copies).filter(|it| it.possible.len() >= READ_QUORUM);
+            let copies =
+                parts.map(get_copies).filter(|copies| copies.possible.len() >= READ_QUORUM);
             let unknown = Copies { durable: examined, expected: live, possible: MemberSet::ALL };
             let mut copies: Vec<_> = copies.chain([unknown]).collect();
             copies.dedup();

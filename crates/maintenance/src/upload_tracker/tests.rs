@@ -145,6 +145,20 @@ async fn failed_marker_copy_lowers_the_holder_count_and_is_retried() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stop_check_counts_no_shard_whose_marker_is_missing() {
+    let mut tracker = create_tracker();
+    advance(SECOND).await;
+    let barrier = Instant::now();
+    for unmarked in [(9..12).collect(), MemberSet::EMPTY] {
+        let examination = tracker.start_examination(UPLOAD);
+        record_examination(&mut tracker, examination, &[12], MemberSet::EMPTY, unmarked);
+        let uploads = tracker.list_part_copies(MemberSet::ALL, barrier, &Suspects::default());
+        let copies = uploads[0].1[0];
+        assert_eq!((copies.durable, copies.expected), (!unmarked, !unmarked));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn missing_shard_of_a_new_part_counts_once_it_is_overdue() {
     let mut tracker = create_tracker();
     advance(5 * SECOND).await;
