@@ -51,7 +51,7 @@ pub(crate) struct AccessKeyConfig {
     #[serde(default)]
     pub(crate) monitor: bool,
     #[serde(default)]
-    buckets: BucketRights,
+    pub(crate) buckets: BucketRights,
 }
 
 impl AccessKeyConfig {
@@ -90,6 +90,11 @@ impl AccessKey {
     /// Whether one of `rights` is granted for at least some keys of `bucket`.
     pub fn has_right_for_some_keys(&self, bucket: &str, rights: &[Right]) -> bool {
         self.admin || self.list_grants(bucket).any(|(_, granted)| rights.contains(&granted))
+    }
+
+    /// Whether some right is granted in `bucket` without a key prefix.
+    pub fn has_right_for_all_keys(&self, bucket: &str) -> bool {
+        self.admin || self.list_grants(bucket).any(|(prefix, _)| prefix.is_empty())
     }
 
     pub fn has_any_right(&self, bucket: &str) -> bool {
@@ -146,7 +151,8 @@ fn check_pattern(
 ) -> Result<(), InvalidValue> {
     let (bucket_pattern, key_pattern) = pattern.split_once('/').unzip();
     let bucket_pattern = bucket_pattern.unwrap_or(pattern);
-    let bucket_right = rights.iter().find(|it| matches!(it, Right::Manage | Right::Configure));
+    let bucket_right =
+        rights.iter().find(|right| matches!(right, Right::Manage | Right::Configure));
     let reason = match (key_pattern.map(|pattern| pattern.strip_suffix('*')), bucket_right) {
         _ if bucket_pattern.is_empty() => "must start with a bucket name".to_owned(),
         (Some(None), _) => "must end with '*', as in \"masters/show-a/*\"".to_owned(),

@@ -140,6 +140,15 @@ impl Operation {
         }
     }
 
+    /// Returns whether the response has text that can concern any key of the bucket, such as the
+    /// prefix of a lifecycle rule. Rights for some key prefixes then do not suffice.
+    pub fn needs_whole_bucket(self) -> bool {
+        matches!(
+            self,
+            GetBucketLifecycle | GetStoredSetting(StoredSetting::Cors | StoredSetting::Tags)
+        )
+    }
+
     /// Returns the headers that restrict a related operation, and that this one would ignore.
     pub fn list_unsupported_headers(self) -> &'static [&'static str] {
         match self {

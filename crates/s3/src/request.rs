@@ -108,6 +108,14 @@ impl Request {
                 self.require_right(&ObjectKey::new(bucket, prefix), Right::List)
             }
             Some(right) => self.require_right(&self.target, right),
+            None if operation.needs_whole_bucket()
+                && !self.access_key.has_right_for_all_keys(bucket) =>
+            {
+                Err(ErrorCode::AccessDenied.with_message(format!(
+                    "{} needs a right in the whole bucket {bucket:?}, and the key {id} has none.",
+                    operation.get_name()
+                )))
+            }
             None if bucket.is_empty() || self.access_key.has_any_right(bucket) => Ok(()),
             None => Err(ErrorCode::AccessDenied
                 .with_message(format!("The key {id} has no rights in the bucket {bucket:?}."))),

@@ -92,6 +92,76 @@ async fn each_right_applies_only_under_its_prefix() -> Result<()> {
 }
 
 #[tokio::test]
+async fn no_answer_reveals_another_prefix() -> Result<()> {
+    const HIDDEN_NAME: &str = "unannounced";
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    admin.create_bucket("whole").await?;
+    admin.set_versioning(BUCKET, "Enabled").await?;
+    let settings = [
+        (
+            "lifecycle",
+            "<LifecycleConfiguration><Rule><Status>Enabled</Status><Prefix>unannounced/</Prefix>\
+             <Expiration><Days>900</Days></Expiration></Rule></LifecycleConfiguration>",
+        ),
+        (
+            "tagging",
+            "<Tagging><TagSet><Tag><Key>show</Key><Value>unannounced</Value></Tag></TagSet></Tagging>",
+        ),
+        (
+            "cors",
+            "<CORSConfiguration><CORSRule><AllowedOrigin>https://unannounced.example</AllowedOrigin>\
+             <AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>",
+        ),
+    ];
+    for (name, document) in settings {
+        admin.configure_bucket(BUCKET, name, document).await?;
+        admin.configure_bucket("whole", name, document).await?;
+    }
+    // One hidden key sorts before the permitted prefix, and one after it.
+    let keys = ["a/unannounced", "show-a/1", "z/unannounced"];
+    for key in keys {
+        admin.put_object(BUCKET, key, "first").await?;
+        admin.put_object(BUCKET, key, "second").await?;
+        admin.create_upload(BUCKET, key).await?;
+    }
+    let rights = format!("buckets = {{ 'masters/show-a/*' = {OBJECT_RIGHTS}, whole = ['write'] }}");
+    let render = add_key(&cluster, &rights).await?;
+
+    for (name, _) in settings {
+        let request = build_request(Method::GET, "").with_query(name, "");
+        assert_eq!(get_code(render.send(&request).await), "AccessDenied", "{name}");
+        let request = Request::new(Method::GET, "/whole").with_query(name, "");
+        assert!(render.send(&request).await?.get_text().contains(HIDDEN_NAME), "{name}");
+    }
+    // Clients read these before an upload or a recursive deletion.
+    for name in ["location", "versioning", "acl"] {
+        render.send(&build_request(Method::GET, "").with_query(name, "")).await?;
+    }
+
+    let listing = build_request(Method::GET, "").with_query("prefix", "show-a/");
+    for marker in ["", "a/", keys[0], "show-a/1", "z/", keys[2]] {
+        let key_listing = listing.clone().with_query("key-marker", marker);
+        let versions = key_listing.clone().with_query("versions", "");
+        let mut requests = vec![
+            listing.clone().with_query("marker", marker).with_query("delimiter", "/"),
+            listing.clone().with_query("list-type", 2).with_query("start-after", marker),
+            versions.clone(),
+            key_listing.with_query("uploads", ""),
+        ];
+        if !marker.is_empty() {
+            requests.push(versions.with_query("version-id-marker", "null"));
+        }
+        for request in requests {
+            let text = render.send(&request).await?.get_text();
+            // A response repeats the marker of its request.
+            let expected_count = usize::from(marker.contains(HIDDEN_NAME));
+            assert_eq!(text.matches(HIDDEN_NAME).count(), expected_count, "{text}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn each_key_of_a_bulk_deletion_needs_its_own_rights() -> Result<()> {
     let (cluster, admin) = start_small_cluster(&[]).await?;
     admin.set_versioning(BUCKET, "Enabled").await?;
