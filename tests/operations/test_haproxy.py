@@ -52,6 +52,29 @@ def restart_node(cluster, node, processes):
     wait_until(lambda: subprocess.call(status_command, stdout=subprocess.DEVNULL) == 0)
 
 
+def test_download_survives_the_restart_of_its_node(tmp_path):
+    setting = "cluster.drain_timeout=100ms"
+    with run_cluster("https", setting, node_count=6) as cluster, ExitStack() as processes:
+        nodes, port = cluster.description["nodes"], start_haproxy(cluster, tmp_path, processes)
+        s3 = replace(cluster, endpoint=f"https://127.0.0.1:{port}").create_client()
+        s3.create_bucket(Bucket="masters")
+        content = MASTER * 3
+        s3.upload_fileobj(BytesIO(content), "masters", "master")
+        body = s3.get_object(Bucket="masters", Key="master")["Body"]
+
+        def is_sending(node):
+            gateway = replace(cluster, endpoint=node["endpoint"])
+            return gateway.sum_metric("barrow_s3_sent_bytes_total") > 0
+
+        (node,) = filter(is_sending, nodes)
+        log_path = Path(node["disks"][0]["path"]).with_name("server.log")
+        with ThreadPoolExecutor(max_workers=1) as executor:
+            restart = executor.submit(restart_node, cluster, node, processes)
+            wait_until(lambda: "waiting for downloads" in log_path.read_text())
+            assert body.read() == content
+            restart.result()
+
+
 def test_uploads_spread_over_nodes_and_survive_a_rolling_restart(tmp_path):
     with run_cluster("https", node_count=6) as cluster, ExitStack() as processes:
         nodes, port = cluster.description["nodes"], start_haproxy(cluster, tmp_path, processes)

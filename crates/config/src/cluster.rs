@@ -25,9 +25,14 @@ pub struct ClusterConfig {
     /// The local address on which a node opens both of its ports.
     #[serde(default = "get_default_listen_address")]
     pub listen_address: IpAddr,
-    /// How long a node lets its requests finish after SIGTERM.
+    /// How long a node lets its requests other than GetObject finish after SIGTERM.
     #[serde(default = "get_default_drain_timeout", with = "humantime_serde")]
     pub drain_timeout: Duration,
+    /// The same for GetObject. It is unlimited by default, because some clients take a truncated
+    /// response for a complete one. Set it if a restart must not wait for slow readers
+    /// (journal/drain.md).
+    #[serde(default, with = "humantime_serde")]
+    pub download_drain_timeout: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

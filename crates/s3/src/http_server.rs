@@ -95,6 +95,7 @@ pub(crate) async fn serve_client(
         is_response_buffered: false.into(),
         needs_new_keys: false.into(),
         completion_watch: Default::default(),
+        drain_token: None.into(),
     };
     let state = Arc::new(state);
     let acknowledgements = report_acknowledgements(socket.as_raw_fd(), &state);

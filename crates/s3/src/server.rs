@@ -37,6 +37,8 @@ pub struct ServerOptions {
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub admission: Admission,
     pub admin: Arc<dyn AdminHandler>,
+    /// Gets a token for each GetObject, until its response has been flushed or has failed.
+    pub downloads: TaskTracker,
 }
 
 /// Returns a listener whose connections inherit the socket options that [`serve`] relies on.
@@ -57,7 +59,7 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
 
 /// Serves `listener` until `shutdown`, and returns when the requests in progress have finished.
 pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: CancellationToken) {
-    let ServerOptions { gateway, config, tls, access_keys, admission, admin } = options;
+    let ServerOptions { gateway, config, tls, access_keys, admission, admin, downloads } = options;
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
     let load_monitor = monitor_load(gateway.clone(), admission.clone());
     let _load_monitor = AbortOnDropHandle::new(tokio::spawn(load_monitor));
@@ -75,6 +77,7 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
         isolation,
         admin,
         tasks,
+        downloads,
     });
     let worker = service.gateway.cluster.workers.register_worker("s3-accept");
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {

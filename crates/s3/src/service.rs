@@ -207,6 +207,9 @@ impl Service {
         let operation = revocation.and(select_operation(&request))?;
         exchange.operation = operation.get_name();
         request.authorize_operation(operation)?;
+        if operation == Operation::GetObject {
+            *exchange.connection.drain_token.lock() = Some(self.downloads.token());
+        }
         if exchange.connection.slot.is_reserve_in_use() {
             return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));
         }

@@ -24,4 +24,6 @@ pub(crate) struct Service {
     pub admin: Arc<dyn AdminHandler>,
     /// Connections, and operations that outlive theirs. A drain waits for them.
     pub tasks: TaskTracker,
+    /// Has a token for each GetObject whose response has not been flushed.
+    pub downloads: TaskTracker,
 }

@@ -4,6 +4,7 @@ mod audit_log;
 mod audit_marker;
 mod credential_audit;
 mod descriptors;
+mod drain;
 mod old_peers;
 pub mod preparation;
 mod reload;
@@ -29,8 +30,8 @@ use clap::Args;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use self::descriptors::{DescriptorShares, divide_descriptors};
 use self::preparation::{Credentials, find_node, prepare_node};
@@ -43,8 +44,8 @@ use crate::signals::StopSignals;
 
 #[derive(Args)]
 #[command(
-    after_help = "SIGTERM and SIGINT drain the node and then stop it; a second signal stops \
-                        it at once. SIGHUP reloads the access keys, the cluster secret, the \
+    after_help = "SIGTERM and SIGINT stop the node once its requests have finished, which a slow \
+                        download can delay for long; a second signal stops it at once. SIGHUP reloads the access keys, the cluster secret, the \
                         certificates and the nodes' addresses, and \
                         reopens s3.audit_file. BARROW_LOG sets the log level."
 )]
@@ -99,6 +100,7 @@ pub async fn run_server(
     let AdmissionConfig { queue_limit, queue_timeout, .. } = config.admission;
     let admission = Admission::new(Limits { permits, queue_limit, queue_timeout });
     let traffic_worker = node.cluster.workers.register_worker("traffic");
+    let downloads = TaskTracker::new();
     let options = ServerOptions {
         admin: Arc::new(AdminApi {
             node: node.clone(),
@@ -113,6 +115,7 @@ pub async fn run_server(
         gateway: node.gateway.clone(),
         access_keys: reloader.access_keys.subscribe(),
         admission,
+        downloads: downloads.clone(),
     };
     tokio::spawn(reloader.run_reloads(hangups));
     let shutdown = CancellationToken::new();
@@ -126,17 +129,16 @@ pub async fn run_server(
             bail!("{}: a cluster's layout can only be extended: {conflict}", config.path.display());
         }
     }
-    let drain_timeout = config.cluster.drain_timeout;
-    tracing::info!(?drain_timeout, "draining");
     shutdown.cancel();
-    let drain = async {
+    let remaining_work = async {
         _ = s3_server.await;
         node.cluster.finish_background_writes().await;
     };
     tokio::select! {
-        () = drain => tracing::info!("stopped after draining"),
-        () = sleep(drain_timeout) => tracing::warn!("stopped at cluster.drain_timeout"),
-        () = stop_signals.receive_signal() => tracing::warn!("stopped by a second signal"),
+        () = drain::drain_node(&config.cluster, remaining_work, &downloads) => {}
+        () = stop_signals.receive_signal() => {
+            tracing::warn!(download_count = downloads.len(), "stopped by a second signal");
+        }
     }
     Ok(())
 }

@@ -11,6 +11,7 @@ mod corruption;
 mod credentials;
 mod devices;
 mod disks;
+mod drain;
 mod expansion;
 mod flow_control;
 mod full_disks;

@@ -80,7 +80,9 @@ impl ConfigFile {
             (section, SectionDigest(forms.map(|text| Sha256::digest(text).into())))
         });
         // The handshake between nodes compares the cluster's id and layout.
-        let mut texts = vec![("cluster".to_owned(), format!("{:?}", cluster.drain_timeout))];
+        let timeouts = [Some(cluster.drain_timeout), cluster.download_drain_timeout];
+        let timeouts = Vec::from_iter(timeouts.iter().flatten().map(|value| format!("{value:?}")));
+        let mut texts = vec![("cluster".to_owned(), timeouts.join(" "))];
         // A file from before an expansion lacks its section, and so does not differ in it.
         for group in nodes.chunk_by(|left, right| left.expansion == right.expansion) {
             let addresses: Vec<_> = group.iter().map(|node| (&node.host, node.s3_port)).collect();

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use barrow_gateway::RequestWatch;
 use parking_lot::Mutex;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::slots::Slot;
 
@@ -42,6 +43,9 @@ pub(crate) struct ConnectionState {
     pub needs_new_keys: AtomicBool,
     /// Belongs to the running request, if that is a Complete.
     pub completion_watch: Mutex<Weak<RequestWatch>>,
+    /// Keeps a stopping node running during a GetObject. The response body cannot own it, because
+    /// hyper drops that while it still buffers the last bytes.
+    pub drain_token: Mutex<Option<TaskTrackerToken>>,
 }
 
 impl ConnectionState {
@@ -54,6 +58,7 @@ impl ConnectionState {
             self.download.finish_download();
             self.is_flushed.store(true, Relaxed);
             self.slot.set_idle(true);
+            *self.drain_token.lock() = None;
         }
     }
 }
