@@ -8,6 +8,8 @@ use std::path::PathBuf;
 
 use barrow_placement::{ExpansionNumber, LayoutError};
 
+use crate::characters::{describe_character, escape_invisible, is_invisible};
+
 const MAX_IDENTIFIER_LENGTH: usize = 253;
 const MAX_EXCERPT_LENGTH: usize = 120;
 
@@ -48,7 +50,7 @@ impl ErrorKind {
         let key_prefix = key.map(|key| format!("{key}: ")).unwrap_or_default();
         let offset = error.span().map_or(0, |span| span.start);
         let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        let line = text.lines().nth(line_index).unwrap_or_default().trim();
+        let line = text.lines().nth(line_index).unwrap_or_default().trim_matches([' ', '\t']);
         // A secret written into the file by mistake must not reach the log through the error.
         let message = if key_prefix.ends_with(".secret: ") {
             r#"expected { file = "PATH" } or { env = "VARIABLE" }"#
@@ -62,8 +64,22 @@ impl ErrorKind {
         } else {
             format!(" (line {}: {line:.MAX_EXCERPT_LENGTH$})", line_index + 1)
         };
-        Self::Parse(format!("{key_prefix}{message}{location}"))
+        let cause = find_paste_error(line).filter(|_| !location.is_empty()).unwrap_or_default();
+        Self::Parse(escape_invisible(&format!("{key_prefix}{message}{location}{cause}")))
     }
+}
+
+/// Names what a word processor, a web page or a chat has probably left in an invalid `line`.
+fn find_paste_error(line: &str) -> Option<String> {
+    if line.starts_with("```") {
+        return Some("; this line is a Markdown code fence, so delete it".to_owned());
+    }
+    let is_unusual =
+        |&character: &char| !character.is_ascii() || (is_invisible(character) && character != '\t');
+    // A letter is the least likely cause, since it can be in a valid string or comment.
+    let character =
+        line.chars().filter(is_unusual).min_by_key(|character| character.is_alphabetic())?;
+    Some(format!("; this line contains {}", describe_character(character)))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,7 +96,11 @@ impl InvalidValue {
         value: impl Debug,
         reason: impl Into<String>,
     ) -> Self {
-        Self { key: key.into(), value: format!("{value:?}"), reason: reason.into() }
+        Self {
+            key: key.into(),
+            value: escape_invisible(&format!("{value:?}")),
+            reason: reason.into(),
+        }
     }
 }
 
@@ -98,15 +118,21 @@ pub(crate) fn check_range<T: PartialOrd + Debug>(
 
 /// Accepts names that need no escaping in a file name, a URL or a credential scope.
 pub(crate) fn check_identifier(key: &str, value: &str) -> Result<(), InvalidValue> {
+    let invalid_character = value
+        .chars()
+        .find(|&character| !character.is_ascii_alphanumeric() && !"-_.".contains(character));
     let is_valid = value.len() <= MAX_IDENTIFIER_LENGTH
         && value.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && value.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        && invalid_character.is_none();
     if is_valid {
         return Ok(());
     }
+    let cause = invalid_character
+        .map(|character| format!("contains {}, but ", describe_character(character)))
+        .unwrap_or_default();
     let reason = format!(
-        "must start with a letter or digit and consist of at most {MAX_IDENTIFIER_LENGTH} ASCII \
-         letters, digits, '-', '_' and '.'"
+        "{cause}must start with a letter or digit and consist of at most {MAX_IDENTIFIER_LENGTH} \
+         ASCII letters, digits, '-', '_' and '.'"
     );
     Err(InvalidValue::new(key, value, reason))
 }

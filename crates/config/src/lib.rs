@@ -5,12 +5,14 @@
 
 mod access;
 mod admission;
+mod characters;
 mod cluster;
 mod description;
 mod error;
 mod faults;
 mod file;
 mod garbage;
+mod near_misses;
 mod placement;
 mod read;
 mod repair;
@@ -24,12 +26,14 @@ mod write;
 
 pub use access::*;
 pub use admission::*;
+pub use characters::normalize_rack_name;
 pub use cluster::*;
 pub use description::{ClusterDescription, DiskDescription, NodeDescription};
 pub use error::ConfigError;
 pub use faults::*;
 pub use file::*;
 pub use garbage::*;
+pub use near_misses::{NearMiss, Severity};
 pub use placement::*;
 pub use read::*;
 pub use repair::*;

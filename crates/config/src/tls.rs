@@ -14,9 +14,9 @@ pub struct TlsConfig {
     /// PEM file of the authorities that sign the nodes' certificates.
     pub ca_certificate: PathBuf,
     /// PEM certificate chain, valid for the node's `host`. `{node}` stands for the node's name.
-    certificate: PathBuf,
+    pub(crate) certificate: PathBuf,
     /// PEM private key. `{node}` stands for the node's name.
-    private_key: PathBuf,
+    pub(crate) private_key: PathBuf,
 }
 
 impl Default for TlsConfig {

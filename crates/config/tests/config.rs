@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use barrow_config::{Config, Right, Secret};
+use barrow_config::{Config, Right, Secret, Severity, normalize_rack_name};
 use barrow_types::NodeId;
 
 const VALID_TEXT: &str = r#"
@@ -161,6 +161,7 @@ fn summaries_differ_only_in_the_sections_whose_meaning_does() {
         ("permits = 32", "permits = 33", Some("admission")),
         ("1.5 MiB", "1572865 B", Some("s3")),
         ("[s3]", "[faults]\nenabled = true\n[s3]", Some("faults")),
+        ("[cluster]", "[cluster]\ndownload_drain_timeout = '1h'", Some("cluster")),
         ("[s3]", "[tls]\n[s3]", Some("tls")),
         ("\"read\", \"delete\"", "\"read\"", Some("access_keys")),
         ("scratch-*", "scratch-*/a/*", Some("access_keys")),
@@ -190,5 +191,89 @@ fn invalid_pattern_is_named_with_its_cause() {
         let message = parse_config(&format!("{VALID_TEXT}\n[[access_keys]]\n{key}")).unwrap_err();
         assert!(message.contains("access_keys[1].buckets"), "{message}");
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn pasted_character_is_named_in_the_error() {
+    for (original, replacement, expected) in [
+        ("permits = 32", "permits =\u{a0}32", "the no-break space U+00A0"),
+        ("permits = 32", "\u{a0}permits = 32", "line 7: \\u{a0}permits"),
+        ("permits = 32", "per\u{ad}mits = 32", "the invisible character U+00AD"),
+        ("[admission]", "\u{feff}[admission]", "the byte order mark U+FEFF"),
+        ("[admission]", "```toml\n[admission]", "Markdown code fence"),
+        ("\"1m 5s\"", "\u{201c}1m 5s\u{201d}", "the typographic quote U+201C"),
+        ("\"write\"", "\"write\u{200b}\"", "the invisible character U+200B"),
+        ("secret = { file", "secret\u{202f}= { file", "the no-break space U+202F"),
+        ("host-c", "host\u{2013}c", "the typographic dash U+2013"),
+        ("host-c", "host-c ", "contains a space"),
+        ("host-c", "host-\u{441}", "the non-ASCII character U+0441"),
+    ] {
+        let message = parse_config(&VALID_TEXT.replacen(original, replacement, 1)).unwrap_err();
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+}
+
+#[test]
+fn near_miss_loads_and_is_listed_with_its_cause() {
+    use Severity::{Error, ErrorUntilStored, Warning};
+    let text = VALID_TEXT.replace("name = \"a\"", "name = \"a\"\nrack = 'rack1'");
+    let text = text.replace("name = \"c\"", "name = \"c\"\nrack = 'rack2'");
+    assert!(parse_config(&text).unwrap().list_near_misses().is_empty());
+    let rack_error = ErrorUntilStored(NodeId(2));
+    for (original, replacement, expected_severity, expected_text) in [
+        ("rack2", "Rack1", rack_error, "spelling from nodes[0].rack = \"rack1\""),
+        ("rack2", "rack2 ", rack_error, "has a space"),
+        ("rack2", "rack1\u{a0}", rack_error, "no-break space U+00A0, and differs"),
+        ("rack2", "", rack_error, "is empty"),
+        ("name = \"c\"", "name = \"A\"", Warning, "nodes[0].name"),
+        ("host-c", "Host-A.", Error, "nodes[0].host"),
+        ("host-c", "FD00:0::2", Error, "nodes[1].host"),
+        ("host-c", "10.0.0.010", Error, "leading zeros"),
+        ("relative", "/d3 ", Error, "nodes[0].disks[3] = \"/d3 \": has a space"),
+        ("relative", " /d3", Error, "has a space"),
+        ("relative", "/d3\u{200e}", Error, "U+200E"),
+        ("relative", "~/d3", Error, "only a shell"),
+        ("relative", "/D0", Error, "spelling from nodes[0].disks[0]"),
+        ("relative", "/d1/d3", Error, "is inside nodes[0].disks[1]"),
+        ("render.key", "secrets\\\\render.key", Error, "separated by '/'"),
+        ("[s3]", "[s3]\naudit_file = 'audit.jsonl '", Error, "s3.audit_file"),
+        ("[s3]", "[s3]\ndomains = ['s3.example.']", Error, "matches no request"),
+        ("masters", "Masters", Error, "matches no bucket"),
+        ("scratch-*", "scratch_*", Error, "matches no bucket"),
+        ("scratch-*", "scratch//show-a/*", Warning, "empty path segment"),
+        ("scratch-*", "scratch/show-a/ *", Warning, "has a space"),
+        ("scratch-*", "scratch/show\u{a0}a/*", Warning, "U+00A0"),
+    ] {
+        let config = parse_config(&text.replacen(original, replacement, 1)).unwrap();
+        let near_misses = config.list_near_misses();
+        let [near_miss] = &near_misses[..] else { panic!("{replacement:?}: {near_misses:?}") };
+        assert_eq!(near_miss.severity, expected_severity, "{near_miss}");
+        assert!(near_miss.to_string().contains(expected_text), "{near_miss}");
+    }
+}
+
+#[test]
+fn usual_values_are_no_near_misses() {
+    for (original, replacement) in [
+        ("relative", "/mnt/Disk 3"),
+        ("relative", "/d10"),
+        ("scratch-*", "*"),
+        ("scratch-*", "s*/Show A/Am\u{e9}lie *"),
+        ("host-c", "hosta"),
+    ] {
+        let config = parse_config(&VALID_TEXT.replacen(original, replacement, 1)).unwrap();
+        let near_misses = config.list_near_misses();
+        assert!(near_misses.is_empty(), "{near_misses:?}");
+    }
+}
+
+#[test]
+fn spellings_of_one_rack_have_one_normalized_name() {
+    for name in ["RACK1", " rack 1", "rack-01", "ra\u{200b}ck_1", "r\u{430}ck1", "rack\u{ff11}"] {
+        assert_eq!(normalize_rack_name(name), "rack1", "{name:?}");
+    }
+    for names in [["rack1", "rack10"], ["r1-11", "r11-1"], ["rack", "rack0"], ["r1 1", "r11"]] {
+        assert_ne!(normalize_rack_name(names[0]), normalize_rack_name(names[1]));
     }
 }

@@ -1,6 +1,7 @@
 //! Names of objects, registers and uploads.
 
 use std::fmt;
+use std::net::Ipv4Addr;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,18 @@ impl fmt::Display for ObjectKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}/{}", self.bucket, self.key)
     }
+}
+
+/// Returns whether `name` is a lower-case DNS name of 3 to 63 characters, as Amazon S3 requires.
+pub fn is_valid_bucket_name(name: &str) -> bool {
+    let is_valid_label = |label: &str| {
+        !label.is_empty()
+            && label.trim_matches('-') == label
+            && label.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+    };
+    (3..=63).contains(&name.len())
+        && name.split('.').all(is_valid_label)
+        && name.parse::<Ipv4Addr>().is_err()
 }
 
 /// SHA-256 of `bucket` or of `bucket/key`. Bucket names contain no slash, so the two never collide.

@@ -30,7 +30,7 @@ pub use cluster::{
     WRITE_QUORUM,
 };
 pub use generation::{Retirements, SetGeneration, Successor};
-pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef};
+pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef, is_valid_bucket_name};
 pub use limit::{Limit, shrink_limits};
 pub use lock::{ObjectLock, Retention, RetentionMode};
 pub use manifest::{Manifest, ManifestFields};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use barrow_admin::GetSecretDigests;
 use barrow_admin::calls::{GetLayout, GetNodeReport};
-use barrow_config::Config;
+use barrow_config::{Config, Severity};
 use barrow_disk::{DiskIo, Volume, VolumeContents};
 use barrow_placement::ClusterMap;
 use barrow_types::encoding::Versioned;
@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use super::tolerance::describe_layout;
 use crate::ConfigArgument;
-use crate::admin::AdminClient;
+use crate::admin::{AdminClient, summarize_lines};
 use crate::certificate_expiry::{Expiry, list_expiries};
 use crate::server::preparation::{find_node, is_port_in_use, load_credentials, prepare_node};
 
@@ -69,10 +69,35 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
     if !nodes.iter().copied().any(is_local) {
         eprintln!("note: only a node's own machine can check its ports and s3.audit_file");
     }
+    let labelled_maps = labelled_nodes.iter().map(|&node| config.get_start_map(node));
+    let mut stored_count = labelled_maps.map(|map| map.list_nodes().len()).max().unwrap_or(0);
     if !arguments.offline {
-        compare_with_cluster(&config).await?;
+        stored_count = stored_count.max(compare_with_cluster(&config).await?);
     }
+    check_near_misses(&config, stored_count)?;
     println!("The configuration is valid.\n{}", describe_layout(&config.map));
+    Ok(())
+}
+
+/// Fails for the near misses that must be corrected, and warns of the others. The first
+/// `stored_node_count` nodes are known to be in the stored cluster map.
+pub fn check_near_misses(config: &Config, stored_node_count: usize) -> Result<()> {
+    let mut errors = Vec::new();
+    for near_miss in config.list_near_misses() {
+        match near_miss.severity {
+            Severity::Warning => eprintln!("warning: {near_miss}"),
+            Severity::Error => errors.push(near_miss.to_string()),
+            Severity::ErrorUntilStored(node) if node.0 as usize >= stored_node_count => {
+                errors.push(format!("{near_miss}; correct it unless the node is formatted"));
+            }
+            Severity::ErrorUntilStored(_) => eprintln!(
+                "warning: {near_miss}; formatting fixes this value, and the tolerance counts all \
+                 spellings of a rack as one"
+            ),
+        }
+    }
+    let path = config.path.display();
+    ensure!(errors.is_empty(), "{path} has mistyped values:{}", summarize_lines(&errors));
     Ok(())
 }
 
@@ -90,7 +115,8 @@ fn reject_conflict(config: &Config, conflict: Option<String>) -> Result<()> {
 
 /// Compares the maps on this machine's disks as their node would, and returns those nodes.
 async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTreeSet<NodeId>> {
-    let nodes = config.map.list_nodes().filter(|&node| named_node.is_none_or(|it| it == node));
+    let nodes =
+        config.map.list_nodes().filter(|&node| named_node.is_none_or(|named| named == node));
     let list_disks = |node| config.map.list_disks(node).zip(&config.get_node(node).disks);
     let disks: BTreeMap<_, _> = nodes.flat_map(list_disks).collect();
     let directories: BTreeSet<_> = disks.values().copied().collect();
@@ -174,7 +200,8 @@ async fn is_node_running(config: &Config, node: NodeId, is_offline: bool) -> boo
     config.get_node(node).disks.iter().any(is_locked) || !is_offline && call_node.await.is_ok()
 }
 
-async fn compare_with_cluster(config: &Config) -> Result<()> {
+/// Returns the number of nodes in the cluster's map, or 0 if no node answers.
+async fn compare_with_cluster(config: &Config) -> Result<usize> {
     let fetch_layout = async {
         let client = AdminClient::new(config)?;
         anyhow::Ok((client.call_cluster(&GetLayout).await?, client))
@@ -182,17 +209,20 @@ async fn compare_with_cluster(config: &Config) -> Result<()> {
     match fetch_layout.await {
         Ok((layout, client)) => {
             check_extension(config, &layout.map)?;
+            let node_count = layout.map.list_nodes().len();
             if layout.map.epoch > config.map.epoch {
-                let node_count = layout.map.list_nodes().len();
                 eprintln!(
                     "warning: the cluster has grown to {node_count} nodes, which remain in it"
                 );
             }
             compare_secrets(config, &client).await?;
+            Ok(node_count)
         }
-        Err(error) => eprintln!("warning: the layout was not compared with the cluster: {error:#}"),
+        Err(error) => {
+            eprintln!("warning: the layout was not compared with the cluster: {error:#}");
+            Ok(0)
+        }
     }
-    Ok(())
 }
 
 /// Fails if nodes answer, and each would refuse a node with this file's secrets.

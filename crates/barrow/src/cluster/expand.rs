@@ -11,7 +11,7 @@ use clap::Args;
 use tokio::time::{Instant, sleep};
 use toml_edit::DocumentMut;
 
-use super::check::check_extension;
+use super::check::{check_extension, check_near_misses};
 use super::document::append_nodes;
 use super::files::{FileMode, read_file, write_file};
 use super::init::print_node_steps;
@@ -108,6 +108,7 @@ fn extend_config(
     append_nodes(&mut document, nodes);
     let text = document.to_string();
     let extended = Config::parse_text(&text, &config.path)?;
+    check_near_misses(&extended, config.nodes.len())?;
     if !accepts_lower_tolerance {
         check_tolerance(&config.map, &extended.map)?;
     }

@@ -8,6 +8,7 @@ use barrow_disk::DiskState;
 use clap::Args;
 use tokio::time::{Instant, sleep};
 
+use super::check::check_near_misses;
 use crate::ConfigArgument;
 use crate::admin::{AdminClient, has_settled, summarize_lines};
 
@@ -23,7 +24,9 @@ pub struct FormatArguments {
 }
 
 pub async fn run_format(arguments: FormatArguments) -> Result<()> {
-    let client = arguments.config.create_admin_client()?;
+    let config = arguments.config.load_config()?;
+    check_near_misses(&config, 0)?;
+    let client = AdminClient::new(&config)?;
     if let Err(error) = wait_for_disks(&client, *arguments.timeout, has_opened).await {
         eprintln!("warning: {error}");
     }

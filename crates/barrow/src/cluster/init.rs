@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use barrow_config::{Config, NodeConfig};
 use clap::Args;
 
+use super::check::check_near_misses;
 use super::document::{ADMIN_SECRET_PATH, Setting, apply_settings, create_document};
 use super::files::{CONFIG_FILE_NAME, FileMode, write_file, write_secrets};
 use super::name_list::{NameList, flatten_lists, parse_name_list};
@@ -48,6 +49,7 @@ pub fn initialize_cluster(arguments: InitArguments) -> Result<()> {
     apply_settings(&mut document, &arguments.settings)?;
     let text = document.to_string();
     let config = Config::parse_text(&text, &config_path)?;
+    check_near_misses(&config, 0)?;
 
     write_certificates(&config, &flatten_lists(&arguments.tls_names))?;
     write_secrets(directory)?;

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use barrow_config::normalize_rack_name;
 use barrow_placement::ClusterMap;
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 #[derive(Clone, Copy)]
 enum FailureDomain {
     Node,
-    /// Nodes without a rack count as one rack, because they may be in one.
+    /// Nodes without a rack count as one rack, because they may be in one. So do the spellings of
+    /// one name.
     Rack,
 }
 
@@ -27,8 +29,12 @@ impl FailureDomain {
         for set in map.list_sets() {
             for node in map.get_members(set).iter().map(|disk| map.get_node(disk.node)) {
                 let name = match self {
-                    Self::Node => Some(&node.name),
-                    Self::Rack => node.rack.as_ref(),
+                    Self::Node => Some(node.name.clone()),
+                    Self::Rack => node
+                        .rack
+                        .as_deref()
+                        .map(normalize_rack_name)
+                        .filter(|name| !name.is_empty()),
                 };
                 *member_counts.entry((set, name)).or_insert(0) += 1;
             }
@@ -102,6 +108,14 @@ mod tests {
             disk_count: 12,
         };
         indexes.map(create_node).collect()
+    }
+
+    #[test]
+    fn spellings_of_one_rack_count_as_one() {
+        let mut nodes = create_nodes(0..3, Some(1));
+        nodes[2].rack = Some("Rack1 ".to_owned());
+        let text = describe_layout(&ClusterMap::new(ClusterId([0; 16]), nodes).unwrap());
+        assert!(text.contains("one rack down, a set loses up to 8"), "{text}");
     }
 
     #[test]

@@ -38,6 +38,7 @@ impl Reloader {
         transport: Arc<TcpTransport>,
     ) -> Self {
         audit_initial_credentials(&credentials);
+        log_near_misses(&config);
         let (access_keys, s3_tls) = Default::default();
         let reloader = Self { config, credentials, node, transport, access_keys, s3_tls };
         reloader.publish_credentials();
@@ -68,6 +69,7 @@ impl Reloader {
             Err(error) => Err(error.to_string()),
         };
         if let Ok(config) = &new_config {
+            log_near_misses(config);
             self.reload_addresses(config);
             self.publish_pending_restart(config);
         }
@@ -183,5 +185,11 @@ impl Reloader {
         self.transport.set_credentials(&secrets, self.config.get_rpc_tls().and(tls));
         // Last, so that status shows only what is in effect.
         *self.node.config_summary.lock() = summary;
+    }
+}
+
+fn log_near_misses(config: &Config) {
+    for near_miss in config.list_near_misses() {
+        warn!(%near_miss, "a value in the configuration is probably mistyped");
     }
 }

@@ -132,7 +132,7 @@ pub struct Config {
     pub s3: S3Config,
     pub faults: FaultsConfig,
     pub store: StoreConfig,
-    access_keys: Vec<AccessKeyConfig>,
+    pub(crate) access_keys: Vec<AccessKeyConfig>,
     section_digests: BTreeMap<String, SectionDigest>,
 }
 
@@ -153,7 +153,8 @@ impl Config {
         let map = epochs[epochs.len() - 1].clone();
         let disks = map.list_nodes().flat_map(|node| map.list_disks(node));
         let directories = file.nodes.iter().flat_map(|node| &node.disks);
-        let disk_directories = disks.zip(directories.map(|it| it.display().to_string())).collect();
+        let disk_directories =
+            disks.zip(directories.map(|path| path.display().to_string())).collect();
         let ConfigFile { placement, write, read, repair, scrub, garbage, storage, .. } = file;
         Ok(Self {
             path: path.to_owned(),

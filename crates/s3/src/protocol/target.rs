@@ -1,9 +1,7 @@
 //! The bucket and key that a request addresses. Keys are taken literally, never normalized.
 
-use std::net::Ipv4Addr;
-
 use barrow_signature::encode_path;
-use barrow_types::ObjectKey;
+use barrow_types::{ObjectKey, is_valid_bucket_name};
 use http::request::Parts;
 use percent_encoding::percent_decode_str;
 
@@ -60,15 +58,7 @@ pub fn check_key_length(key: &str) -> Result<()> {
 }
 
 pub fn check_bucket_name(name: &str) -> Result<()> {
-    let is_valid_label = |label: &str| {
-        !label.is_empty()
-            && label.trim_matches('-') == label
-            && label.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
-    };
-    if (3..=63).contains(&name.len())
-        && name.split('.').all(is_valid_label)
-        && name.parse::<Ipv4Addr>().is_err()
-    {
+    if is_valid_bucket_name(name) {
         return Ok(());
     }
     Err(ErrorCode::InvalidBucketName.with_message(format!(

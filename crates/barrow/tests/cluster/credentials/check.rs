@@ -93,3 +93,44 @@ async fn files_that_windows_saved_work_and_a_workstation_needs_no_node_files() -
     run_command(&cluster, "check").await?;
     expect_failure(&cluster, "check --node node0", "cluster.secret").await
 }
+
+#[tokio::test]
+async fn near_miss_fails_the_check_but_a_node_still_starts() -> Result<()> {
+    let (cluster, _) = start_tls_cluster().await?;
+    let text = fs::read_to_string(&cluster.config_path)?;
+    let rights = "admin = true\nbuckets = { Masters = ['read'] }";
+    fs::write(&cluster.config_path, text.replace("admin = true", rights))?;
+    expect_failure(&cluster, "check", "\"Masters\": matches no bucket").await?;
+    cluster.stop_node(LAST_NODE).await?;
+    cluster.start_node(LAST_NODE).await?;
+    assert!(cluster.nodes[LAST_NODE].read_log()?.contains("matches no bucket"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn misspelled_rack_is_refused_only_until_it_is_stored() -> Result<()> {
+    let (cluster, _) = start_tls_cluster().await?;
+    let nodes = 0..cluster.nodes.len();
+    cluster.kill_nodes(nodes.clone()).await?;
+    cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
+    let mut text = fs::read_to_string(&cluster.config_path)?;
+    for (index, rack) in ["a", "A", "b", "c", "d", "e"].iter().enumerate() {
+        let line = format!("name = \"node{index}\"");
+        text = text.replace(&line, &format!("{line}\nrack = '{rack}'"));
+    }
+    fs::write(&cluster.config_path, &text)?;
+    let cause = "nodes[1].rack = \"A\": differs only in spelling from nodes[0].rack";
+    expect_failure(&cluster, "check --offline", cause).await?;
+    cluster.start_nodes(nodes).await?;
+    expect_failure(&cluster, "format", cause).await?;
+
+    // An earlier release did not refuse this layout. Here the command reads another file than the nodes.
+    fs::write(&cluster.config_path, text.replace("rack = 'A'", "rack = 'f'"))?;
+    run_command(&cluster, "format").await?;
+    fs::write(&cluster.config_path, &text)?;
+    for arguments in [&["cluster", "check"][..], &["cluster", "check", "--offline"]] {
+        let output = cluster.run_command(arguments).await?;
+        assert!(output.contains("one rack down, a set loses up to 4"), "{output}");
+    }
+    Ok(())
+}
