@@ -1,4 +1,4 @@
-//! Authorizes a change while the cluster cannot tell which keys are revoked.
+//! Authorizes a call while the cluster cannot tell which keys are revoked.
 //!
 //! One admin key always remains unrevoked, so a caller that has the secrets of all of them has a
 //! valid one.
@@ -10,16 +10,10 @@ use http::HeaderMap;
 use sha2::Sha256;
 
 use crate::AdminApi;
-use crate::calls::{AdminCall, ChangeFaults, FormatCluster};
-use crate::retirement::ResetSet;
 
 /// Each of its comma-separated values proves the secret of one admin key, but only in a call that one
 /// particular key has signed.
 pub const KEY_PROOFS_HEADER: &str = "x-barrow-key-proofs";
-
-/// The calls that change the cluster without a quorum, and so need [`KEY_PROOFS_HEADER`].
-pub const CALLS_WITH_KEY_PROOFS: [&str; 3] =
-    [ChangeFaults::NAME, FormatCluster::NAME, ResetSet::NAME];
 
 /// Proves the admin keys among `keys`.
 pub fn format_key_proofs(keys: &[AccessKey], signer_id: &str) -> String {
@@ -36,7 +30,7 @@ impl AdminApi {
         signer_id: &str,
     ) -> Result<()> {
         let gateway = &self.node.gateway;
-        let text = headers.get(KEY_PROOFS_HEADER).and_then(|it| it.to_str().ok());
+        let text = headers.get(KEY_PROOFS_HEADER).and_then(|value| value.to_str().ok());
         let proofs = Vec::from_iter(text.unwrap_or_default().split(',').flat_map(hex::decode));
         let is_unproven = |key: &&AccessKey| {
             let mac = create_mac(key, signer_id);
@@ -46,14 +40,14 @@ impl AdminApi {
                 && proofs.iter().all(|proof| mac.clone().verify_slice(proof).is_err())
         };
         let unproven_id =
-            self.access_keys.borrow().iter().find(is_unproven).map(|it| it.id.clone());
+            self.access_keys.borrow().iter().find(is_unproven).map(|key| key.id.clone());
         let Some(unproven_id) = unproven_id else { return Ok(()) };
         let refresh = gateway.refresh_revocations(None).await;
         gateway.check_known_revocations(signer_id)?;
         if refresh.is_ok() && gateway.check_suspension(signer_id).is_ok() {
             return Ok(());
         }
-        Err(ErrorCode::AccessDenied.with_message(format!(
+        Err(ErrorCode::ServiceUnavailable.with_message(format!(
             "No set can tell whether the key {signer_id:?} is revoked, so the command needs every \
              admin key. Add {unproven_id:?} to its configuration, or remove that from the nodes'."
         )))

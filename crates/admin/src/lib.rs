@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
-pub use crate::key_proofs::{CALLS_WITH_KEY_PROOFS, KEY_PROOFS_HEADER, format_key_proofs};
+pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
 use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
@@ -100,7 +100,7 @@ impl AdminHandler for AdminApi {
             }
             path => match path.strip_prefix(PATH_PREFIX) {
                 Some(name) => {
-                    if CALLS_WITH_KEY_PROOFS.contains(&name) {
+                    if !matches!(self.get_quorum_requirement(path), QuorumRequirement::Required) {
                         self.check_key_proofs(&head.headers, signer_id).await?;
                     }
                     self.route_call(name, body, signer_id).await

@@ -9,7 +9,7 @@ use crate::response::Response;
 /// Whether an admin call needs a set with a quorum to learn the revoked keys from.
 pub enum QuorumRequirement {
     Required,
-    /// The call restores a quorum, so it is checked against the disks that answer.
+    /// The call restores a quorum. Without one, the handler must authorize it by other means.
     Recovery,
     /// Like `Recovery`, and the call must not wait for the disks that do not answer.
     Diagnostic,

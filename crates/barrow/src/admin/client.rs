@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use barrow_admin::calls::{AdminCall, GetNodeReport, NodeReport, PATH_PREFIX};
-use barrow_admin::{CALLS_WITH_KEY_PROOFS, KEY_PROOFS_HEADER, format_key_proofs};
+use barrow_admin::{KEY_PROOFS_HEADER, format_key_proofs};
 use barrow_client::{Client, ClientOptions, Error, Request, Response};
 use barrow_config::{AccessKey, Config};
 use barrow_placement::ClusterMap;
@@ -142,7 +142,7 @@ impl AdminClient {
 
     async fn probe_health(&self, node: NodeId) -> Result<(NodeId, NodeReport)> {
         let request = Request::new(Method::GET, "/_barrow/health");
-        let health = self.send_request(node, &request, false).map_err(anyhow::Error::msg);
+        let health = self.send_request(node, &request).map_err(anyhow::Error::msg);
         Ok(tokio::try_join!(self.probe_node(node), health)?.0)
     }
 
@@ -153,19 +153,12 @@ impl AdminClient {
         }
     }
 
-    async fn send_request(
-        &self,
-        node: NodeId,
-        request: &Request,
-        needs_proofs: bool,
-    ) -> Result<Response, Error> {
+    async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
         let client = &self.node_clients[node.0 as usize];
-        let add_proofs = |signer: &AccessKey| match needs_proofs {
-            true => {
-                let proofs = format_key_proofs(&self.keys, &signer.id);
-                request.clone().with_header(KEY_PROOFS_HEADER, proofs)
-            }
-            false => request.clone(),
+        let add_proofs = |signer: &AccessKey| {
+            request
+                .clone()
+                .with_header(KEY_PROOFS_HEADER, format_key_proofs(&self.keys, &signer.id))
         };
         let mut result = client.send(&add_proofs(&self.keys[0])).await;
         for key in &self.keys[1..] {
@@ -184,8 +177,7 @@ impl AdminClient {
     async fn send_call<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
         let request = Request::new(C::METHOD, format!("{PATH_PREFIX}{}", C::NAME))
             .with_body(Bytes::from(serde_json::to_vec(call)?));
-        let needs_proofs = CALLS_WITH_KEY_PROOFS.contains(&C::NAME);
-        match timeout(C::TIMEOUT, self.send_request(node, &request, needs_proofs)).await {
+        match timeout(C::TIMEOUT, self.send_request(node, &request)).await {
             Ok(Ok(response)) => serde_json::from_slice(&response.body)
                 .context("invalid reply; the node may run another version than this command"),
             Ok(Err(Error::Service { message, .. })) if !message.is_empty() => Err(anyhow!(message)),

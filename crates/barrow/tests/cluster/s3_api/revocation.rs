@@ -170,6 +170,25 @@ async fn eight_restarted_disks_of_any_set_serve_valid_keys_and_refuse_the_revoke
 }
 
 #[tokio::test]
+async fn revoked_key_gets_no_status_from_a_node_that_has_missed_the_revocation() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    add_key(&cluster).await?;
+    cluster.kill_node(11).await?;
+    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+    cluster.kill_nodes(0..11).await?;
+    cluster.start_nodes([11]).await?;
+    let client =
+        create_key_client(&cluster, 11)?.with_options(|options| options.max_attempts = 1)?;
+    for call in ["status", "can-stop", "uploads", "node", "layout"] {
+        let request = Request::new(Method::GET, format!("/_barrow/admin/{call}"));
+        assert_eq!(get_code(client.send(&request).await), "ServiceUnavailable", "{call}");
+    }
+    // The command has the secrets of both admin keys.
+    assert_ne!(cluster.get_status().await?["health"], "healthy");
+    Ok(())
+}
+
+#[tokio::test]
 async fn survivors_of_a_lost_set_refuse_a_reset_by_the_revoked_key() -> Result<()> {
     let (cluster, _) = start_cluster().await?;
     add_key(&cluster).await?;
