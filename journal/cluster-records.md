@@ -78,3 +78,16 @@ figures of 0.2.0 are from real processes.
 
 In an experiment on 0.2.0, bounding the search alone gave 45 in the last column, and not asking the home
 alone gave 4.5.
+
+## A new bucket needs every set
+
+CreateBucket without object lock needed only the home, and waited 2 s for the other sets. If those were down and the home was then lost, an
+acknowledged bucket was gone.
+
+| Option | Verdict |
+|---|---|
+| Commit every creation on all sets, as with object lock | Not enough. rclone sends CreateBucket before each upload, so an existing bucket must succeed with a set down. The SDK's retry after a 500 would take that path, and be acknowledged on the home alone |
+| Require two sets for an existing bucket | Fails rclone in a cluster of two sets while one is down |
+| Create the bucket with a pending change of its settings to the same values | Chosen. It needs no new format, and the replicator and status already finish and report such a change |
+
+The cost is 503 for a new bucket while a set is down, and a second round on every set for each creation.

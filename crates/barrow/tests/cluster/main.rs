@@ -3,6 +3,7 @@
 //! Each test starts its own cluster. Set `BARROW_KEEP_CLUSTER=1` to keep its logs and disks.
 
 mod bench;
+mod bucket_creation;
 mod catch_up;
 mod clocks;
 mod completion;

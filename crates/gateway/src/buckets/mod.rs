@@ -45,8 +45,11 @@ impl ClusterRecord for BucketRecord {
     }
 
     fn describe_pending_change(&self, name: &String) -> Option<String> {
-        let is_deletion = self.get_pending_change()?.is_deletion();
-        let change = if is_deletion { "the deletion" } else { "a change of the settings" };
+        let change = match self.get_pending_change()? {
+            _ if self.has_pending_creation() => "the creation",
+            change if change.is_deletion() => "the deletion",
+            _ => "a change of the settings",
+        };
         Some(format!("{change} of bucket {name}"))
     }
 

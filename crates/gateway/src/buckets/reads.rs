@@ -33,6 +33,19 @@ impl Gateway {
         self.extract_bucket(name, &self.read_bucket(name, read).await?)
     }
 
+    /// Like [`Self::get_durable_bucket`], but returns `None` unless the bucket exists and its creation
+    /// has reached every set.
+    pub(super) async fn find_created_bucket(
+        &self,
+        name: &str,
+    ) -> Result<Option<BucketInfo>, StoreError> {
+        let is_copy_sufficient =
+            |record: &BucketRecord| record.is_usable_copy() && !record.has_pending_creation();
+        let read = BucketRead { set: None, is_durable: true, is_copy_sufficient };
+        let record = self.read_bucket(name, read).await?;
+        Ok(self.extract_bucket(name, &record).ok().filter(|_| !record.has_pending_creation()))
+    }
+
     /// Like [`Self::get_bucket`], but asks the set of `key`.
     pub async fn get_key_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {
         self.extract_bucket(&key.name.bucket, &self.read_key_bucket(key).await?)

@@ -216,3 +216,39 @@ fn changes_without_an_invocation_displace_no_answer_during_an_upgrade() -> Resul
         Ok(())
     })
 }
+
+#[test]
+fn retry_of_an_interrupted_creation_succeeds_only_if_every_set_has_the_bucket() -> Result<()> {
+    run_test(1, &[(12, 3)], async |workload| {
+        let (world, mut unfinished_count) = (workload.world, 0);
+        let gateway = get_gateway(world);
+        let (node, sets) = (gateway.cluster.node, gateway.cluster.list_sets());
+        for phase_count in 0..MAX_PHASE_COUNT {
+            let (name, proposal_count) = (format!("new{phase_count}"), AtomicUsize::new(0));
+            let rule = drop_calls(world, move |sender, call| {
+                (sender, call.method) == (node, Propose::METHOD)
+                    && proposal_count.fetch_add(1, Ordering::Relaxed) >= phase_count * SET_SIZE
+            });
+            _ = gateway.create_bucket(&name, "owner").await;
+            let home = get_bucket_home(world, &name);
+            let failed_set = sets.iter().find(|set| set.id != home).context("no other set")?.id;
+            let failure = disconnect_set(world, failed_set);
+            sleep(DELIVERY_TIME).await;
+            world.network.rules.remove_rule(rule);
+            let is_confirmed = gateway.create_bucket(&name, "owner").await.is_ok();
+            let exists = read_record(world, home, &name).await?.get_bucket().is_some();
+            unfinished_count += usize::from(exists && !is_confirmed);
+            world.network.rules.remove_rule(failure);
+            if !is_confirmed {
+                sleep(REPLICATION_TIMEOUT).await;
+            }
+            for set in sets.iter().filter(|_| exists) {
+                let record = read_record(world, set.id, &name).await?;
+                ensure!(record.get_bucket().is_some(), "set {:?} lacks {name}", set.id);
+                ensure!(is_confirmed || !record.has_pending_creation(), "{name} stays pending");
+            }
+        }
+        ensure!(unfinished_count > 0, "no interruption has left a creation unfinished");
+        Ok(())
+    })
+}

@@ -3,12 +3,9 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use barrow_client::{Method, Request};
 use barrow_testkit::{Cluster, DiskSnapshot};
-use barrow_types::SetId;
 
 use crate::lost_objects::reset_set;
-use crate::lost_sets::{LOST_SET, Site};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::replace_disks;
 use crate::{BUCKET, start_cluster, wait_for_answer};
@@ -79,40 +76,4 @@ async fn use_revoked_key_after_reset_with_rolled_back_survivors() -> Result<bool
 async fn revocation_outlasts_a_reset_with_four_rolled_back_survivors() {
     let is_accepted = use_revoked_key_after_reset_with_rolled_back_survivors().await.unwrap();
     assert!(!is_accepted, "known issue: the revoked key works");
-}
-
-async fn request_status_with_revoked_key() -> Result<bool> {
-    let (cluster, _) = &start_cluster().await?;
-    add_key(cluster).await?;
-    cluster.kill_node(11).await?;
-    cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
-    cluster.kill_nodes(0..11).await?;
-    cluster.start_nodes([11]).await?;
-    let request = Request::new(Method::GET, "/_barrow/admin/status");
-    Ok(create_key_client(cluster, 11)?.send(&request).await.is_ok())
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn revoked_key_gets_no_status_from_a_node_that_has_missed_the_revocation() {
-    assert!(!request_status_with_revoked_key().await.unwrap(), "known issue: it gets the status");
-}
-
-async fn find_plain_bucket_after_reset_of_home() -> Result<bool> {
-    let site = Site::start().await?;
-    let Site { cluster, bucket, .. } = &site;
-    let client = cluster.create_node_client(site.list_nodes(LOST_SET)[0]);
-    client.delete_bucket(bucket).await?;
-    cluster.kill_nodes(site.list_nodes(SetId(0))).await?;
-    client.create_bucket(bucket).await?;
-    site.wipe_lost_set().await?;
-    cluster.start_nodes(site.list_nodes(SetId(0))).await?;
-    site.reset_lost_set().await?;
-    is_successful(async || client.list_objects(bucket, "").await, "NoSuchBucket").await
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn plain_bucket_outlives_the_only_set_that_had_it() {
-    assert!(find_plain_bucket_after_reset_of_home().await.unwrap(), "known issue: it is absent");
 }

@@ -57,7 +57,7 @@ impl BucketChange {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct PendingChange {
     change: BucketChange,
-    /// `None` for [`BucketChange::Frozen`].
+    /// `None` for a creation, and for [`BucketChange::Frozen`].
     invocation: Option<Invocation>,
 }
 
@@ -94,6 +94,8 @@ pub struct BucketInfo {
 ///                -> ProposedDeletion -> PreparedDeletion -> absent
 ///                          '-------------------'----------> live, if a writer cancels
 /// ```
+///
+/// A creation starts in the state `Settings`, with equal old and new settings.
 ///
 /// The bucket's home takes each step out of a pending state only once every set has that state. No
 /// copy is therefore more than one step behind.
@@ -227,6 +229,28 @@ impl BucketRecord {
             let (generation, settings) = (self.revision, settings.clone());
             BucketInfo { name: name.into(), owner: owner.into(), created, generation, settings }
         });
+    }
+
+    /// Like [`Self::create_bucket`], but the creation stays pending until every set has the bucket.
+    pub fn begin_creation(
+        &mut self,
+        name: &str,
+        owner: &str,
+        created: Timestamp,
+        settings: &BucketSettings,
+    ) {
+        if self.bucket.is_none() {
+            self.create_bucket(name, owner, created, settings);
+            let change = BucketChange::Settings(Box::new(settings.clone()));
+            self.pending = Some(PendingChange { change, invocation: None });
+        }
+    }
+
+    pub fn has_pending_creation(&self) -> bool {
+        matches!(
+            self.pending,
+            Some(PendingChange { change: BucketChange::Settings(_), invocation: None })
+        )
     }
 
     /// Begins a change of the bucket `name`, or logs its refusal. It has no effect unless the record
