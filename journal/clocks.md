@@ -29,3 +29,24 @@ Answering 503 on the wrong node would have cost each client an attempt until the
 signature against the peers' median costs none: 24 of 24 parts succeeded, 2 of them through the wrong node.
 The node leaves the rotation only once a client confirms the peers. Otherwise a wrong majority would remove the
 only nodes that can serve.
+
+## No period ends early
+
+Two conveniences let wrong clocks shorten a period. The clocks were trusted within 5 s of the counted time, at both ends of a period, and
+the counted time approached them at 0.1%. Clocks that stayed a year ahead thus took 2 hours off a retention of 90 days.
+
+| Option | Verdict |
+|---|---|
+| Keep the 5 s, and end every period 10 s late | Planned first. It makes every retention wrong in the other direction, also under right clocks |
+| Always use both bounds, and remove the slew | Chosen. Under right clocks the bounds differ by the time of a message, so nothing is visibly late |
+
+A duration needs no margin even if the counted time lags. It starts no earlier than the counted time and ends by it, so the lag cancels.
+
+The cost is that the delay after an outage stays until `confirm-clock`. That exposed a second cost: while the two times differed, every write
+read the clock's register, which the slew had ended within a day. A node now reads it once a second, and `confirm-clock` waits that second
+before it answers. The periodic store also polls the members, so that the nodes' counts converge.
+
+The simulation had allowed 5 s, 10 s and 0.1% under wrong clocks. It now allows only the 1.1 s that it allows under right ones.
+
+Left: after an outage, clocks that are behind give a new duration too early a start, and no node can know by how much. A later `confirm-clock`
+then shortens that duration by up to the outage. So can a reset or a key's move, if the two sets have counted different outages.

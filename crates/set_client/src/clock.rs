@@ -21,6 +21,8 @@ pub(crate) struct ClockState {
     pub counted: Option<CountedTime>,
     /// When this node last merged the members' counted times.
     pub members_polled_at: Option<Instant>,
+    /// The start of the last read that has found a counted time in the register.
+    pub register_read_at: Option<Instant>,
     pub continuous: Option<ContinuousTime>,
     /// How far the wall clocks were ahead of `counted` when this node last stored it.
     pub uncounted_seconds: Option<i64>,

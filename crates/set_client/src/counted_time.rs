@@ -1,9 +1,12 @@
 //! The counted time of a set, which protects retention and expiry even if every wall clock jumps.
 //!
-//! The gateway chooses its first value. Each node advances it by a [`Stopwatch`], and the
-//! members store it in a register. It therefore misses the time in which the whole set was down, and
-//! regains that slowly, or at once if an operator confirms the wall clocks. A small lead of the wall
-//! clocks may be such an outage, unless this node has seen them jump. It ends no period either way.
+//! The gateway chooses its first value. Each node advances it by a [`Stopwatch`], and the members
+//! store it in a register. The wall clocks never advance it, so it is never ahead of the true time,
+//! and a period that it measures is never short.
+//!
+//! It misses the time in which the whole set was down, until an operator confirms the wall clocks.
+//! A small lead of those may be such an outage, unless this node has seen them jump. That decides
+//! only whether a refusal is retryable.
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use barrow_protocol::messages::ReadCountedTime;
 use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
 use barrow_runtime::{Environment, Stopwatch};
 use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::client::SetClient;
 
@@ -24,8 +27,10 @@ const JUMP_TOLERANCE: Duration = Duration::from_secs(5);
 pub const CLOCK_STORE_INTERVAL: Duration = Duration::from_mins(1);
 /// While the wall clocks differ from its counted time, a node asks the members for theirs this often.
 const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// While the counted time is behind the wall clocks, it runs faster by 1 part in this many.
-const SLEW_DIVISOR: u32 = 1000;
+/// It reads the register this often meanwhile, because an operator may have confirmed the clocks.
+const REGISTER_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// Wall clocks that gain less than 1 part in this many have drifted, not jumped.
+const DRIFT_DIVISOR: u32 = 1000;
 
 /// A value of the register, and the time since this node received it.
 pub(crate) struct CountedTime {
@@ -49,7 +54,7 @@ pub(crate) struct ContinuousTime {
 }
 
 impl ContinuousTime {
-    /// Approaches `wall_time` at the rate of the slew, and at once as far as `counted_time`.
+    /// Approaches `wall_time` at the rate of a drift, and at once as far as `counted_time`.
     fn advance_time(
         &mut self,
         environment: &Environment,
@@ -58,9 +63,9 @@ impl ContinuousTime {
     ) -> Timestamp {
         let elapsed = self.age.get_elapsed_time();
         let extrapolated = self.time.add_duration(elapsed);
-        let limit = extrapolated.add_duration(elapsed / SLEW_DIVISOR).max(counted_time);
+        let limit = extrapolated.add_duration(elapsed / DRIFT_DIVISOR).max(counted_time);
         let time = wall_time.clamp(extrapolated, limit);
-        // More frequent updates would lose the slew to the rounding of `time`.
+        // More frequent updates would lose the drift to the rounding of `time`.
         if elapsed >= CLOCK_STORE_INTERVAL {
             *self = Self { time, age: Stopwatch::new(environment) };
         }
@@ -69,20 +74,18 @@ impl ContinuousTime {
 }
 
 impl SetClient {
-    /// Returns the time of the wall clocks, widened to the counted time if they contradict it.
+    /// Returns the range between the time of the wall clocks and the counted time.
     /// Without a counted time, the earliest bound is the epoch.
     pub async fn read_time_bounds(&self) -> Result<TimeBounds, StoreError> {
         let wall_time = self.read_clock().await?;
-        let is_confirmed =
-            || self.get_counted_time().time.get_distance(wall_time) <= JUMP_TOLERANCE;
-        if !is_confirmed() {
+        let read_at = self.clock.lock().register_read_at;
+        if self.get_counted_time().time.get_distance(wall_time) > JUMP_TOLERANCE
+            && read_at.is_none_or(|time| time.elapsed() >= REGISTER_READ_INTERVAL)
+        {
             self.read_counted_time().await?;
         }
         let counted = self.get_counted_time().time;
         let continuous_time = self.subtract_jumps(wall_time, counted);
-        if is_confirmed() {
-            return Ok(wall_time.into());
-        }
         let bounds = TimeBounds::new(wall_time, counted);
         if counted.get_distance(wall_time) <= TOLERANCE {
             return Ok(TimeBounds { earliest_after_outage: continuous_time, ..bounds });
@@ -110,15 +113,18 @@ impl SetClient {
     }
 
     pub async fn read_counted_time(&self) -> Result<Option<Timestamp>, StoreError> {
+        let requested_at = Instant::now();
         let (stored, ()) =
             tokio::join!(biased; self.read_register(CLOCK_REGISTER), self.merge_member_times());
-        Ok(self.merge_counted_time(stored?).get_time())
+        let time = self.merge_counted_time(stored?).get_time();
+        self.clock.lock().register_read_at = time.map(|_| requested_at);
+        Ok(time)
     }
 
     /// The members' counts are later than the register, unless all of them have restarted since.
     async fn merge_member_times(&self) {
         let polled_at = self.clock.lock().members_polled_at;
-        if polled_at.is_none_or(|it| it.elapsed() >= MEMBER_POLL_INTERVAL) {
+        if polled_at.is_none_or(|time| time.elapsed() >= MEMBER_POLL_INTERVAL) {
             for (_, reply) in self.poll_members(&ReadCountedTime, |_| false).await {
                 self.merge_counted_time(reply.value);
             }
@@ -128,7 +134,7 @@ impl SetClient {
 
     /// Counts from `time`, unless the set has a counted time already.
     pub async fn start_counted_time(&self, time: Timestamp) -> Result<(), StoreError> {
-        let start = |counted: ClockRecord, _| match counted.generation {
+        let start = |counted: ClockRecord| match counted.generation {
             0 => ClockRecord { generation: 1, time },
             _ => counted,
         };
@@ -138,13 +144,15 @@ impl SetClient {
     /// Stores the counted time, unless there is none or another node has just done so.
     pub async fn store_counted_time(&self) -> Result<(), StoreError> {
         let stored: ClockRecord = self.read_register(CLOCK_REGISTER).await?;
+        // A count that this node has received late must not stay behind that of the others.
+        self.merge_member_times().await;
         let wall_time = self.read_clock().await?;
         let mut counted = self.merge_counted_time(stored);
         if counted.generation == 0 {
             return Ok(());
         }
         if counted.time.duration_since(stored.time) >= CLOCK_STORE_INTERVAL / 2 {
-            counted = self.advance_counted_time(wall_time).await?;
+            counted = self.change_counted_time(|counted| counted).await?;
         }
         self.clock.lock().uncounted_seconds = Some(wall_time.count_seconds_since(counted.time));
         // An idle node must also see the clocks before they jump.
@@ -166,29 +174,23 @@ impl SetClient {
         if time.get_distance(confirmed_time) > TOLERANCE {
             return Ok(Err(time));
         }
-        let restart = |counted: ClockRecord, _| ClockRecord {
+        let restart = |counted: ClockRecord| ClockRecord {
             generation: counted.generation + 1,
             time: counted.time.clamp(time.min(confirmed_time), time.max(confirmed_time)),
         };
-        self.change_counted_time(restart).await.map(|_| Ok(()))
+        self.change_counted_time(restart).await?;
+        // After this, no node relies on an earlier read of the register.
+        sleep(REGISTER_READ_INTERVAL).await;
+        Ok(Ok(()))
     }
 
-    async fn advance_counted_time(&self, wall_time: Timestamp) -> Result<ClockRecord, StoreError> {
-        self.change_counted_time(|counted, stored_time| {
-            let slew = counted.time.duration_since(stored_time) / SLEW_DIVISOR;
-            let time = counted.time.add_duration(slew.min(wall_time.duration_since(counted.time)));
-            ClockRecord { time, ..counted }
-        })
-        .await
-    }
-
-    /// `change` gets the counted time, and the time in the register.
+    /// Stores the result of `change` for the counted time.
     async fn change_counted_time(
         &self,
-        change: impl Fn(ClockRecord, Timestamp) -> ClockRecord + Send + Sync,
+        change: impl Fn(ClockRecord) -> ClockRecord + Send + Sync,
     ) -> Result<ClockRecord, StoreError> {
         let store = |stored: &mut ClockRecord| {
-            *stored = change(self.get_counted_time().max(*stored), stored.time);
+            *stored = change(self.get_counted_time().max(*stored));
             Ok(*stored)
         };
         Ok(self.merge_counted_time(self.change_register(CLOCK_REGISTER, store).await?))
@@ -196,13 +198,13 @@ impl SetClient {
 
     /// Returns generation 0 until this node has read a stored time.
     pub fn get_counted_time(&self) -> ClockRecord {
-        self.clock.lock().counted.as_ref().map(|it| it.extrapolate_record()).unwrap_or_default()
+        self.clock.lock().counted.as_ref().map(CountedTime::extrapolate_record).unwrap_or_default()
     }
 
     /// Continues from `record` if that is later than this node's count, and returns the count.
     fn merge_counted_time(&self, record: ClockRecord) -> ClockRecord {
         let counted = &mut self.clock.lock().counted;
-        let current = counted.as_ref().map(|it| it.extrapolate_record()).unwrap_or_default();
+        let current = counted.as_ref().map(CountedTime::extrapolate_record).unwrap_or_default();
         if record > current {
             *counted = Some(CountedTime { record, age: Stopwatch::new(&self.environment) });
         }

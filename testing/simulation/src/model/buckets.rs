@@ -15,10 +15,6 @@ use crate::world::{INITIAL_UNIX_TIME_MS, World};
 
 /// A set's clock may lag by the time of its messages.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(1100);
-/// If most clocks are wrong, the start and the end of an age may each be off by this much.
-const WRONG_CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
-/// Clocks that stay ahead add 1 part in this many of that time.
-const SLEW_DIVISOR: u32 = 1000;
 
 #[derive(Debug, Default)]
 pub struct BucketLog {
@@ -37,28 +33,22 @@ pub struct Calendar {
     day: Tick,
     /// By how much a time may pass early.
     pub tolerance: Duration,
-    /// A date that a client has chosen has only an end.
-    date_tolerance: Duration,
 }
 
 impl Calendar {
     pub fn new(world: &World) -> Self {
         let day = to_ticks(world.parameters.config.garbage.lifecycle_day);
-        if !world.may_have_wrong_set_clock() {
-            return Self { day, tolerance: CLOCK_TOLERANCE, date_tolerance: CLOCK_TOLERANCE };
-        }
         let elapsed = world.get_timestamp().duration_since(Timestamp(INITIAL_UNIX_TIME_MS));
-        let date_tolerance = WRONG_CLOCK_TOLERANCE + elapsed / SLEW_DIVISOR;
-        let mut tolerance = date_tolerance + WRONG_CLOCK_TOLERANCE;
-        if world.has_had_slow_clock.get() {
+        let mut tolerance = CLOCK_TOLERANCE;
+        if world.may_have_wrong_set_clock() && world.has_had_slow_clock.get() {
             tolerance += measure_uncounted_time(world).min(elapsed);
         }
-        Self { day, tolerance, date_tolerance }
+        Self { day, tolerance }
     }
 
     /// Returns the calendar for dates that a client has chosen.
     pub fn with_date_tolerance(self) -> Self {
-        Self { tolerance: self.date_tolerance, ..self }
+        Self { tolerance: CLOCK_TOLERANCE, ..self }
     }
 
     fn add_days(self, start: Tick, days: u32) -> Tick {

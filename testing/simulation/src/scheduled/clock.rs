@@ -99,7 +99,8 @@ fn only_a_restart_of_all_members_makes_the_time_uncertain() -> Result<()> {
         };
         for node in world.nodes.chunks(1) {
             let bounds = restart_and_read_bounds(node).await?;
-            assert_eq!(bounds, bounds.wall_time.into());
+            let uncertainty = bounds.latest.duration_since(bounds.earliest);
+            assert!(uncertainty < Duration::from_secs(1), "{bounds:?}");
         }
         let bounds = restart_and_read_bounds(&world.nodes).await?;
         assert!(bounds.wall_time.count_seconds_since(bounds.earliest) >= 20, "{bounds:?}");
@@ -115,6 +116,28 @@ fn jump_of_all_clocks_ends_no_short_retention() -> Result<()> {
             check_retentions(workload, &workload.keys[0]).await?;
             workload.check_replies()
         })
+    })
+}
+
+#[test]
+fn no_lead_of_all_clocks_ends_a_period_early() -> Result<()> {
+    run_test(1, &[(3, 4)], async |workload| {
+        let world = workload.world;
+        sleep(Duration::from_secs(20)).await;
+        let set = world.get_endpoint(world.nodes[0]).node.cluster.get_local_set();
+        for offset_ms in [500, 4000, 60_000, DAY_MS, -4000] {
+            for &node in &world.nodes {
+                world.get_endpoint(node).process.set_clock_offset(offset_ms);
+            }
+            // The counted time must not approach clocks that stay wrong.
+            sleep(Duration::from_mins(5)).await;
+            let bounds = set.read_time_bounds().await?;
+            let now = world.get_timestamp();
+            assert!(bounds.earliest <= now, "{offset_ms} ms: {bounds:?} at {now:?}");
+            let shortfall = now.duration_since(bounds.latest);
+            assert!(shortfall < Duration::from_secs(1), "{offset_ms} ms: {bounds:?} at {now:?}");
+        }
+        Ok(())
     })
 }
 
