@@ -94,3 +94,13 @@ client, do not count. Admission limits the delay of the disks that a part waits 
 An upload skips a slow disk whose delay exceeds the median by more than 1 to 3 s, a value derived from
 the upload id. The disk thus keeps as many whole uploads as it can write. If a quorum needs slow
 disks, the upload id selects them in proportion to their rates.
+
+## Which errors are a device's
+
+Only `EIO`, `EROFS` and `EUCLEAN` marked a disk as failing, because every test injected `EIO`. Direct I/O returns the block layer's own errno,
+which is `ENODATA` for a medium error. With that injected, scrub replaced 10 of 10 shards while status listed no problem.
+
+A longer list would have missed the next driver or kernel: the block layer alone has over 15 values, and FUSE and NFS add more. So the list
+is inverted. Every errno counts and is retried, except those of paths, permissions, space and the process's limits. The simulation draws one of
+12 errnos for each failure, and `barrow fault set --errno` selects one. That is a separate message variant, because a new field would have
+changed every fault message between two releases.
