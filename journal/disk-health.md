@@ -102,5 +102,5 @@ which is `ENODATA` for a medium error. With that injected, scrub replaced 10 of 
 
 A longer list would have missed the next driver or kernel: the block layer alone has over 15 values, and FUSE and NFS add more. So the list
 is inverted. Every errno counts and is retried, except those of paths, permissions, space and the process's limits. The simulation draws one of
-12 errnos for each failure, and `barrow fault set --errno` selects one. That is a separate message variant, because a new field would have
-changed every fault message between two releases.
+12 errnos for each failure, and `barrow fault set --errno` selects one. That is a message of its own, because the released fault
+message must keep its bytes.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_admission::AdmissionStatus;
-use barrow_disk::FaultChange;
+use barrow_disk::{DeviceErrno, FaultChange};
 use barrow_maintenance::{FormatReport, LostObjectDeletion, RiskListing};
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::RiskCursor;
@@ -165,6 +165,8 @@ pub struct ChangeFaults {
     /// `None` selects all disks.
     pub disk: Option<String>,
     pub change: FaultChange,
+    /// The error of the operations that `error_rate` fails. `None` keeps it.
+    pub errno: Option<DeviceErrno>,
 }
 
 impl AdminCall for ChangeFaults {

@@ -20,7 +20,7 @@ use barrow_node::Node;
 use barrow_protocol::messages;
 use barrow_protocol::reports::Inspection;
 use barrow_set_client::CallError;
-use barrow_types::version::NEWEST_VERSION;
+use barrow_types::version::{Feature, NEWEST_VERSION};
 use barrow_types::{DiskId, NodeId, UploadId};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -248,7 +248,12 @@ impl AdminApi {
             return Err(ErrorCode::AccessDenied.with_message(message));
         }
         let disk = self.find_disk(call.disk)?;
-        Ok(self.describe_failures(self.node.administration.change_faults(disk, call.change).await))
+        if call.errno.is_some() && !self.node.cluster.versions.has_feature(Feature::FAULT_ERRNO) {
+            let message = "--errno needs the current release on every node.";
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
+        let failures = self.node.administration.change_faults(disk, call.change, call.errno).await;
+        Ok(self.describe_failures(failures))
     }
 
     fn find_disk(&self, name: Option<String>) -> Result<Option<DiskId>> {

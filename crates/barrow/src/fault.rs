@@ -73,26 +73,19 @@ fn create_errno_parser() -> impl TypedValueParser<Value = DeviceErrno> {
 }
 
 pub async fn run_command(command: FaultCommand) -> Result<()> {
-    match command {
+    let (target, change, errno) = match command {
         FaultCommand::Set { target, options } => {
-            let faults = build_faults(&options)?;
-            if let Some(errno) = options.errno {
-                change_faults(&target, FaultChange::SetErrno(errno)).await?;
-            }
-            change_faults(&target, FaultChange::Set(faults)).await
+            (target, FaultChange::Set(build_faults(&options)?), options.errno)
         }
-        FaultCommand::Clear(target) => change_faults(&target, FaultChange::Clear).await,
-    }
-}
-
-async fn change_faults(target: &FaultTarget, change: FaultChange) -> Result<()> {
+        FaultCommand::Clear(target) => (target, FaultChange::Clear, None),
+    };
     let config = target.config.load_config()?;
-    let disk = Some(target.disk.clone()).filter(|name| name != "all");
+    let disk = Some(target.disk).filter(|name| name != "all");
     if let Some(name) = disk.as_ref().filter(|name| config.map.find_disk(name).is_none()) {
         let example = config.map.get_disk_name(DiskId { node: NodeId(0), index: 0 });
         bail!("--disk {name:?}: the cluster has no such disk; its first disk is {example}");
     }
-    let call = ChangeFaults { disk, change };
+    let call = ChangeFaults { disk, change, errno };
     let failures = AdminClient::new(&config)?.call_cluster(&call).await?;
     if let (Some(_), [failure]) = (&call.disk, &failures[..]) {
         bail!("{failure}");

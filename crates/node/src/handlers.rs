@@ -6,7 +6,7 @@ use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
-    GetGatewayLoad, IsPutRunning, ScanIndexes, StartRepair,
+    GetGatewayLoad, IsPutRunning, ScanIndexes, SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::encoding::encode_value;
@@ -52,6 +52,13 @@ impl NodeHandler<ChangeFaults> for Node {
         slots
             .filter(|slot| call.disk.is_none_or(|disk| disk == slot.id))
             .try_for_each(|slot| slot.get_io().change_faults(&call.change))
+    }
+}
+
+impl NodeHandler<SetFaultErrno> for Node {
+    async fn handle_call(self: &Arc<Self>, call: SetFaultErrno) {
+        let slots = self.slots.iter().filter(|slot| call.disk.is_none_or(|disk| disk == slot.id));
+        slots.for_each(|slot| slot.get_io().set_fault_errno(call.errno));
     }
 }
 

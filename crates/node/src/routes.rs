@@ -21,6 +21,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<GetConfigSummary>();
     router.add_node_call::<GetGatewayLoad>();
     router.add_node_call::<ChangeFaults>();
+    router.add_node_call::<SetFaultErrno>();
     router.add_disk_call::<Replica, ReadFormatState>();
     router.add_node_call::<FormatDisk>();
     router.add_node_call::<ExchangeVersion>();

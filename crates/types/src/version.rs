@@ -32,6 +32,8 @@ impl Feature {
     pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
     /// No node merges old records into live keys, and only admin keys can use the export bucket.
     pub const SALVAGE_EXPORT: Self = Self { first_version: 5 };
+    /// The message that selects the errno of injected faults.
+    pub const FAULT_ERRNO: Self = Self { first_version: 5 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

@@ -15,7 +15,9 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::volume::{DeviceErrors, Watcher};
-use crate::{DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume};
+use crate::{
+    DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume,
+};
 use queue::{JobId, Queue};
 
 /// Whose share of the disk a job uses.
@@ -90,12 +92,16 @@ impl DiskIo {
                 injector.change_faults(change).map(|()| self.get_device_errors().forget_errors())
             }
             (None, FaultChange::Clear) => Ok(()),
-            (None, FaultChange::Set(_) | FaultChange::SetErrno(_)) => {
-                Err(DiskError::InvalidArgument(
-                    "fault injection needs faults.enabled = true in this node's configuration"
-                        .into(),
-                ))
-            }
+            (None, FaultChange::Set(_)) => Err(DiskError::InvalidArgument(
+                "fault injection needs faults.enabled = true in this node's configuration".into(),
+            )),
+        }
+    }
+
+    /// Selects the error of the operations that the injected `error_rate` fails.
+    pub fn set_fault_errno(&self, errno: DeviceErrno) {
+        if let Some(injector) = &self.0.volume.injector {
+            injector.set_errno(errno);
         }
     }
 

@@ -35,7 +35,7 @@ async fn unnamed_faults_keep_their_values() {
 async fn each_injected_errno_reaches_the_caller_and_counts_as_a_device_error() {
     let fixture = Fixture::new().await;
     for &errno in <DeviceErrno as strum::VariantArray>::VARIANTS {
-        fixture.io.change_faults(&FaultChange::SetErrno(errno)).unwrap();
+        fixture.io.set_fault_errno(errno);
         fixture.set_faults(Faults { error_rate: Some(1.0), ..Faults::default() });
         let job = |file_system: &dyn FileSystem| Ok(file_system.list_directory("")?);
         let message = fixture.io.run_job(IoClass::Metadata, job).await.unwrap_err().to_string();

@@ -1,7 +1,7 @@
 //! Delivers `barrow fault` to the disks of the cluster.
 
-use barrow_disk::FaultChange;
-use barrow_protocol::messages::ChangeFaults;
+use barrow_disk::{DeviceErrno, FaultChange};
+use barrow_protocol::messages::{ChangeFaults, SetFaultErrno};
 use barrow_set_client::CallError;
 use barrow_types::{DiskId, NodeId};
 use futures::FutureExt;
@@ -16,16 +16,21 @@ impl Administration {
         &self,
         disk: Option<DiskId>,
         change: FaultChange,
+        errno: Option<DeviceErrno>,
     ) -> Vec<(NodeId, CallError)> {
         let nodes = self
             .cluster
             .get_map()
             .list_nodes()
             .filter(|&node| disk.is_none_or(|disk| disk.node == node));
-        let calls = nodes.map(|node| {
-            let reply = self.cluster.call_node(node, &ChangeFaults { disk, change });
-            reply.map(move |reply| Some((node, reply.and_then(|result| Ok(result?)).err()?)))
-        });
+        let change_node = |node| async move {
+            if let Some(errno) = errno {
+                self.cluster.call_node(node, &SetFaultErrno { disk, errno }).await?;
+            }
+            Ok::<_, CallError>(self.cluster.call_node(node, &ChangeFaults { disk, change }).await??)
+        };
+        let calls =
+            nodes.map(|node| change_node(node).map(move |result| Some((node, result.err()?))));
         join_all(calls).await.into_iter().flatten().collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_config::ConfigSummary;
-use barrow_disk::{DiskResult, FaultChange, STALL_THRESHOLD};
+use barrow_disk::{DeviceErrno, DiskResult, FaultChange, STALL_THRESHOLD};
 use barrow_types::{DiskId, Incarnation, MemberSet, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,18 @@ pub struct ChangeFaults {
 impl NodeCall for ChangeFaults {
     const METHOD: &str = "disks.change_faults";
     type Reply = DiskResult<()>;
+}
+
+/// Selects the error of the operations that an injected `error_rate` fails.
+#[derive(Serialize, Deserialize)]
+pub struct SetFaultErrno {
+    pub disk: Option<DiskId>,
+    pub errno: DeviceErrno,
+}
+
+impl NodeCall for SetFaultErrno {
+    const METHOD: &str = "disks.set_fault_errno";
+    type Reply = ();
 }
 
 #[derive(Serialize, Deserialize)]

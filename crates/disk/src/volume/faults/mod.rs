@@ -46,8 +46,6 @@ pub enum FaultChange {
     /// A field that is `None` keeps its value.
     Set(Faults),
     Clear,
-    /// Selects the error of the operations that `error_rate` fails.
-    SetErrno(DeviceErrno),
 }
 
 impl Faults {
@@ -128,9 +126,8 @@ impl FaultInjector {
 
     pub fn change_faults(&self, change: &FaultChange) -> DiskResult<()> {
         let mut state = self.state.lock();
-        let (faults, errno) = match *change {
+        let (faults, errno) = match change {
             FaultChange::Set(faults) => (faults.fill_from(state.faults), state.errno),
-            FaultChange::SetErrno(errno) => (state.faults, errno),
             FaultChange::Clear => Default::default(),
         };
         faults.validate_values()?;
@@ -144,6 +141,10 @@ impl FaultInjector {
             self.changed.notify_all();
         }
         Ok(())
+    }
+
+    pub fn set_errno(&self, errno: DeviceErrno) {
+        self.state.lock().errno = errno;
     }
 
     fn lock_if_active(&self) -> Option<MutexGuard<'_, State>> {
