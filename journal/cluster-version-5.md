@@ -89,6 +89,9 @@ refuses to delete a bucket with objects before it freezes it.
 | Simulation: the rare branch "a disk records that the gateway of a first attempt has vanished" | None; no simulated gateway sends such an attempt |
 | Simulation: `node_with_only_a_blank_disk_learns_the_version_once_its_peers_return` | It learns 5 instead of 3 |
 
+Without shards of version 2, none of 450 seeds reached the whole-part check of a read with too few spare shards. `check_wrong_shards` now reads 4 ranges
+and the whole of each object, instead of one of those. That passed 40 seeds, which did not reach the branch either.
+
 ## Left to do
 
 - The simulation no longer creates parts without markers or shards without cross-checksums. The model checks, the `integrity` tests and the archives

@@ -13,6 +13,8 @@ use crate::operations::put::put_object;
 use crate::workload::Workload;
 use crate::world::{CRC_POLYNOMIAL, DamageKind};
 
+const READS_ARE_WHOLE: [bool; 5] = [false, false, false, false, true];
+
 pub async fn check_wrong_shards(workload: &Workload<'_>) -> Result<()> {
     let (world, random) = (workload.world, &workload.world.random);
     // Only a part of several stripes has a range that needs no whole part.
@@ -43,10 +45,11 @@ pub async fn check_wrong_shards(workload: &Workload<'_>) -> Result<()> {
         SET_SIZE - READ_QUORUM,
     ]));
     world.fail_drives(|_, member| failing.contains(member));
-    for object in objects {
-        let result =
-            read_version(workload, object.key, Some(object.id), random.generate_bool(0.2)).await;
-        match result {
+    // Few random ranges lie within the wrong stripe, so each object gets several.
+    let reads =
+        objects.iter().flat_map(|object| READS_ARE_WHOLE.map(|is_whole| (object, is_whole)));
+    for (object, is_whole) in reads {
+        match read_version(workload, object.key, Some(object.id), is_whole).await {
             // Of 8 shards, the wrong one cannot be identified.
             Err(error)
                 if !failing.is_empty()
