@@ -38,6 +38,8 @@ the digest. A list that differs only in its checksums is compared with the curre
 
 ## Ids that repeat, and answers that were displaced (0.3.0)
 
+Release 0.5.0 has [replaced](client-profiles.md) the rules by attempt number and signing time.
+
 Two assumptions of the first design were wrong.
 
 **Ids are not unique.** The SDK for C++ seeds its generator once, so forked workers draw the same ids. With pyarrow 27,

@@ -2,8 +2,8 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, CompletionEpoch, DeleteRequest, Deletion, Effect, Invocation, KeyError, KeyRecord,
-    WriteConditions, WritePolicy,
+    ArchiveView, CompletionEpoch, DeleteRequest, Deletion, Effect, IdReuse, Invocation, KeyError,
+    KeyRecord, WriteConditions, WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, UploadId, VersionId};
@@ -112,7 +112,8 @@ impl DeleteAttempt<'_> {
         let answer = match (answer, self.request.version) {
             // A deleted version never returns, so that answer also fits a call that reuses the id.
             (Err(error @ KeyError::OutcomeForgotten), Some(VersionId::Unique { .. })) => {
-                let retry = self.invocation.map(|it| Invocation { has_random_id: true, ..it });
+                let id_reuse = IdReuse::Never;
+                let retry = self.invocation.map(|request| Invocation { id_reuse, ..request });
                 record.find_answer(retry).and_then(Result::ok).ok_or(error)
             }
             (answer, _) => answer,

@@ -87,7 +87,9 @@ impl Gateway {
 
 fn convert_answer(answer: Option<Answer>) -> Result<Option<PublishedObject>, StoreError> {
     match answer {
-        Some(Err(abridged @ KeyError::AlreadyPublished(_))) => Err(abridged.into()),
+        Some(Err(error @ (KeyError::AlreadyPublished(_) | KeyError::OutcomeForgotten))) => {
+            Err(error.into())
+        }
         answer => Ok(answer.and_then(|answer| answer.ok()?.into_published())),
     }
 }

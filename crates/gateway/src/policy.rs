@@ -1,12 +1,17 @@
 //! Reads the bucket's settings and the set's time for a swap on a key.
 
+use std::time::Duration;
+
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketInfo, WritePolicy};
-use barrow_types::Timestamp;
+use barrow_types::{Timestamp, mark_rare_branch};
 use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
 use crate::state::Gateway;
+
+/// A date that needs a longer wait is that of a wrong clock.
+const MAX_DATE_DELAY: Duration = Duration::from_secs(2);
 
 /// A [`WritePolicy`] whose time advances. A swap can wait for other writers, and must not take
 /// their dates for dates in the future.
@@ -30,6 +35,18 @@ impl PolicyReading {
     /// Call this inside the swap.
     pub fn get_policy(&self) -> WritePolicy {
         WritePolicy { now: self.get_time(Instant::now()), ..self.policy }
+    }
+
+    /// Waits until the second after that of `previous_date` has begun. An object that is published
+    /// then has an HTTP date of its own, by which a client can resume a download.
+    pub async fn wait_for_next_second(&self, previous_date: Option<Timestamp>) {
+        let Some(previous_date) = previous_date else { return };
+        let next_second = Timestamp((previous_date.0 / 1000 + 1) * 1000);
+        let delay = next_second.duration_since(self.get_time(Instant::now()));
+        if !delay.is_zero() && delay <= MAX_DATE_DELAY {
+            mark_rare_branch!("a publication waits for a second of its own");
+            tokio::time::sleep(delay).await;
+        }
     }
 
     /// Converts `instant` to the clock of the set.

@@ -30,6 +30,9 @@ use crate::state::Gateway;
 /// An object of up to this size is stored in its key's register. Twelve copies of it take no more
 /// space than the directories, shard files and manifests of a sharded object do.
 pub(crate) const MAX_INLINE_SIZE: u64 = 12 * 1024;
+/// Clients download an object of this size in ranges and resume it, so it waits for an HTTP date of
+/// its own. A smaller one does not, since its key could then be overwritten only once a second.
+const MIN_RESUMABLE_SIZE: u64 = 5 << 20;
 /// How many uploads a request checks if its key has too many.
 const CHECKED_UPLOAD_COUNT: usize = 16;
 
@@ -77,6 +80,8 @@ struct Put {
     started_at: Instant,
     /// The upload and its first epoch. A request that returns to the queue keeps them.
     unpublished_upload: Option<(UploadId, CompletionEpoch)>,
+    /// The date of an earlier version whose second a sharded object must not share.
+    previous_date: Option<Timestamp>,
 }
 
 impl BodyWrite for Put {
@@ -121,6 +126,7 @@ impl Put {
             attempt,
             started_at: Instant::now(),
             unpublished_upload: None,
+            previous_date: None,
         }
     }
 
@@ -174,6 +180,7 @@ impl Put {
         let policy = gateway.read_policy(key).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(self.started_at.elapsed()).await;
+        policy.wait_for_next_second(self.previous_date).await;
         body.repeat_key_check().await?;
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;
@@ -201,13 +208,19 @@ impl Put {
             return Ok(self.unpublished_upload);
         }
         let Self { gateway, key, request, attempt, .. } = &*self;
-        let begin = |record: &mut KeyRecord| request.begin_attempt(record, *attempt);
+        let begin = |record: &mut KeyRecord| {
+            // A key with an empty placeholder is not being overwritten in a loop, so waiting is cheap.
+            let replaces_placeholder = record.get_object().is_some_and(|object| object.size == 0);
+            let needs_own_second = attempt.size >= MIN_RESUMABLE_SIZE || replaces_placeholder;
+            let previous_date = record.get_latest_date().filter(|_| needs_own_second);
+            Ok((request.begin_attempt(record, *attempt)?, previous_date))
+        };
         let (mut key, mut result) = gateway.change_key_with_room(key, attempt.size, begin).await?;
         if result == Err(KeyError::TooManyUploads) {
             Box::pin(gateway.abort_interrupted_puts(&key)).await?;
             (key, result) = Box::pin(gateway.change_key_idempotently(&request.key, begin)).await?;
         }
-        let upload = match result {
+        let (upload, previous_date) = match result {
             Err(KeyError::NoSuchKey) => {
                 return Err(gateway
                     .explain_absence(&request.key.bucket, StoreError::NoSuchKey)
@@ -215,7 +228,7 @@ impl Put {
             }
             result => result.map_err(convert_error)?,
         };
-        (self.key, self.unpublished_upload) = (key, upload);
+        (self.key, self.unpublished_upload, self.previous_date) = (key, upload, previous_date);
         Ok(upload)
     }
 

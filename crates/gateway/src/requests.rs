@@ -27,6 +27,8 @@ pub struct PutRequest {
     pub watch: Option<Arc<RequestWatch>>,
     /// Once it is cancelled, the request publishes only if its key has not changed since it was signed.
     pub client_left: CancellationToken,
+    /// Whether the body is read from another object. Two attempts of one call can then differ in it.
+    pub is_copy: bool,
     /// Present if the body is a copy of a version of `key` itself.
     pub source: Option<SourceVersion>,
 }
@@ -54,6 +56,7 @@ impl PutRequest {
             replaces_identical_object: false,
             watch: None,
             client_left: CancellationToken::new(),
+            is_copy: false,
             source: None,
         }
     }

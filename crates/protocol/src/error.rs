@@ -22,7 +22,7 @@ pub enum StoreError {
     SetBusy { set: SetId, delay_seconds: u64 },
     #[error("a concurrent request on the same key interfered")]
     Contended,
-    #[error("the change was proposed, but its outcome is unknown")]
+    #[error("the outcome is unknown: this or an earlier attempt may have taken effect")]
     OutcomeUnknown,
     #[error(
         "part {number} has other content from a request that may be newer; send this one again"

@@ -15,14 +15,9 @@ use tokio::time::{Instant, timeout_at};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
-use crate::protocol::client::{
-    ClientKind, can_resend_body, find_attempt_number, get_attempt_number,
-};
+use crate::protocol::client::{can_resend_body, find_attempt_number, get_attempt_number};
 use crate::rate_monitor::RateMonitor;
 use crate::request::Request;
-
-/// Below the 6 s after which the Rust SDK abandons a body that is not being read.
-const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Request {
     /// Returns `None` for the operations that write a body, whose permit the gateway takes.
@@ -149,14 +144,9 @@ impl Request {
     /// Returns when a part, object or copy that has not started gets SlowDown.
     pub fn get_queue_deadline(&self) -> Instant {
         // A SlowDown costs a client less of its retry quota than a timeout does.
-        let client_timeout = match ClientKind::from_headers(&self.head.headers) {
-            ClientKind::Crt | ClientKind::JavaSdk => SHORT_QUEUE_TIMEOUT,
-            // A copy has no body that could stall.
-            ClientKind::RustSdk if !self.head.headers.contains_key("x-amz-copy-source") => {
-                RUST_SDK_QUEUE_TIMEOUT
-            }
-            _ => Duration::MAX,
-        };
+        let has_body = !self.head.headers.contains_key("x-amz-copy-source");
+        let body_timeout = self.profile.max_unread_body_time.filter(|_| has_body);
+        let client_timeout = body_timeout.unwrap_or(self.profile.max_queue_time);
         self.arrival + client_timeout.min(self.service.pools.bodies.get_queue_timeout())
     }
 
@@ -167,7 +157,7 @@ impl Request {
         operation: Operation,
     ) -> impl Fn(S3Error) -> S3Error + use<> {
         let needs_pacing = matches!(operation, Operation::PutObject | Operation::UploadPart)
-            && ClientKind::from_headers(&self.head.headers) == ClientKind::RustSdk
+            && self.profile.max_unread_body_time.is_some()
             && self.is_retry();
         let end = self.arrival + self.service.pools.bodies.get_queue_timeout();
         move |error| S3Error {
@@ -204,11 +194,9 @@ impl Request {
     }
 
     fn estimate_attempt_number(&self) -> u32 {
-        let headers = &self.head.headers;
         // The CRT client declares every attempt as the first.
-        let is_reliable =
-            |&number: &u32| number > 1 || ClientKind::from_headers(headers) != ClientKind::Crt;
-        find_attempt_number(headers)
+        let is_reliable = |&number: &u32| number > 1 || !self.profile.is_crt;
+        find_attempt_number(&self.head.headers)
             .filter(is_reliable)
             .unwrap_or(1 + u32::from(self.isolation.is_repeated))
     }

@@ -30,6 +30,7 @@ use crate::connection::liveness::report_acknowledgements;
 use crate::connection::slots::Slot;
 use crate::connection::stream::ClientStream;
 use crate::connection::{ConnectionState, ReceiveBuffer, proxy};
+use crate::protocol::client::ClientProfile;
 use crate::response::{Response, ResponseExt};
 use crate::state::Service;
 
@@ -188,13 +189,13 @@ impl Connection {
         self.state.is_response_buffered.store(false, Relaxed);
         self.state.download.finish_download();
         self.state.slot.set_idle(false);
-        // s3cmd, which sends no User-Agent, takes an interim response for the final one.
-        let accepts_interim_responses =
-            request.version() > Version::HTTP_10 && request.headers().contains_key("user-agent");
+        let max_interim_interval = ClientProfile::from_headers(request.headers())
+            .max_interim_interval
+            .filter(|_| request.version() > Version::HTTP_10);
         let response = tokio::select! {
             biased;
             response = self.service.handle_request(request, self.state.clone()) => response,
-            never = self.send_interim_responses(), if accepts_interim_responses => match never {},
+            never = self.send_interim_responses(max_interim_interval) => match never {},
         };
         // After a response that closes the connection, a new hyper state would parse the unread
         // body as requests.
@@ -205,10 +206,13 @@ impl Connection {
     }
 
     /// Repeats `100 Continue` during a long operation, such as a copy whose client cannot take an
-    /// early 200. A load balancer would otherwise take this node for frozen.
-    async fn send_interim_responses(&self) -> Infallible {
+    /// early 200. A load balancer would otherwise take this node for frozen. Sends nothing if
+    /// `max_interval` is `None`.
+    async fn send_interim_responses(&self, max_interval: Option<Duration>) -> Infallible {
+        let Some(max_interval) = max_interval else { return std::future::pending().await };
+        let interval = self.service.config.idle_timeout.max(MIN_INTERIM_INTERVAL).min(max_interval);
         loop {
-            sleep(self.service.config.idle_timeout.max(MIN_INTERIM_INTERVAL)).await;
+            sleep(interval).await;
             self.state.needs_continue.fetch_or(!self.state.has_unread_body.load(Relaxed), Relaxed);
         }
     }

@@ -18,6 +18,7 @@ use crate::audit::AuditRecord;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::isolation::IsolationWatch;
 use crate::operation::Operation;
+use crate::protocol::client::ClientProfile;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::Query;
 use crate::protocol::values::{parse_flag, parse_keyword};
@@ -30,6 +31,7 @@ pub(crate) struct Request {
     pub id: RequestId,
     pub arrival: Instant,
     pub client: IpAddr,
+    pub profile: &'static ClientProfile,
     pub head: Parts,
     pub query: Query,
     /// The key is empty in a request for a bucket, and so is the bucket in ListBuckets.

@@ -27,6 +27,7 @@ use crate::error::{ErrorCode, Result, S3Error, shorten_text};
 use crate::operation::Operation;
 use crate::operations::run_operation;
 use crate::payload::Payload;
+use crate::protocol::client::ClientProfile;
 use crate::protocol::query::Query;
 use crate::protocol::target::parse_target;
 use crate::protocol::time::format_http_date;
@@ -178,6 +179,7 @@ impl Service {
             id,
             arrival,
             client: requester.client,
+            profile: ClientProfile::from_headers(&head.headers),
             head,
             query,
             target,

@@ -17,7 +17,7 @@ use barrow_protocol::records::{
 };
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Retry, WriteKind, inherit_deadline, run_as_deferrable};
-use barrow_types::{Manifest, ObjectData};
+use barrow_types::{Manifest, ObjectData, Timestamp};
 
 use self::holders::HolderSearch;
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
@@ -39,7 +39,8 @@ impl Gateway {
         request.check_part_order()?;
         let key = self.locate_upload(&request.key, request.upload_id).await?;
         let digest = request.compute_digest();
-        let completion = Completion { gateway: self.clone(), key, digest, request };
+        let completion =
+            Completion { gateway: self.clone(), key, digest, request, previous_date: None };
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.environment.spawn_task(inherit_deadline(async move {
             _ = sender.send(completion.run_request().await)
@@ -54,14 +55,17 @@ struct Completion {
     key: LocatedKey,
     request: CompleteRequest,
     digest: PartListDigest,
+    /// The latest date of the key's versions when the request began.
+    previous_date: Option<Timestamp>,
 }
 
 impl Completion {
-    async fn run_request(&self) -> Result<PublishedObject, StoreError> {
+    async fn run_request(mut self) -> Result<PublishedObject, StoreError> {
         let (key, CompleteRequest { upload_id, .. }) = (&self.key, &self.request);
         // Reading first answers a repeated request, or one for an unknown key, without a write.
         // That answer acknowledges the publication, so 9 disks must have it.
         let (record, upload) = (key.read_durable_record().await?, key.get_upload_ref(*upload_id));
+        self.previous_date = record.get_latest_date();
         let settings = record.find_upload(*upload_id).and_then(Upload::get_settings);
         let object = if let Some(settings) = settings {
             check_creator(settings, self.request.required_creator.as_deref())?;
@@ -174,6 +178,7 @@ impl Completion {
             self.gateway.check_known_revocations(key_id)?;
         }
         let policy = self.gateway.read_policy(key).await?;
+        policy.wait_for_next_second(self.previous_date).await;
         let receipts = manifest.get_receipts();
         let publish = |record: &mut KeyRecord, starts: &StartVector| {
             // If too many holders have started again, the next epoch takes a new inventory.

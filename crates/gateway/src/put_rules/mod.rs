@@ -5,8 +5,8 @@
 mod tests;
 
 use barrow_protocol::records::{
-    ArchiveView, CompletionEpoch, Effect, KeyError, KeyRecord, PartListDigest, PublishedObject,
-    WriteConditions, WritePolicy,
+    ArchiveView, CompletionEpoch, Effect, Invocation, KeyError, KeyRecord, PartListDigest,
+    PublishedObject, WriteConditions, WritePolicy,
 };
 use barrow_types::{NodeId, ObjectInfo, Timestamp, UploadId};
 
@@ -41,6 +41,11 @@ impl PutRequest {
     ) -> Result<Option<(UploadId, CompletionEpoch)>, KeyError> {
         if let Some(upload) = record.find_upload_by_nonce(nonce) {
             return Ok(Some((upload.id, upload.epoch)));
+        }
+        // The answer to an ambiguous request depends on its body, so the publication decides it.
+        if record.is_ambiguous(self.invocation) {
+            let conditions = &WriteConditions::default();
+            return record.begin_put(&self.key, nonce, initiated, gateway, conditions).map(Some);
         }
         match record.find_answer(self.invocation) {
             Some(Ok(_) | Err(KeyError::AlreadyPublished(_))) => return Ok(None),
@@ -147,8 +152,22 @@ impl PutRequest {
         body: &PublishedObject,
         publish: impl FnOnce(&mut KeyRecord) -> Result<PublishedObject, KeyError>,
     ) -> Result<PublishedObject, KeyError> {
-        let answer =
-            record.apply_once(self.invocation, |record| publish(record).map(Effect::Published));
+        let digest = (!self.is_copy).then(|| body.etag.into());
+        let invocation = self.invocation.map(|request| Invocation { body: digest, ..request });
+        // The logged answer is right for a new call only if the key has what that call would store.
+        let is_stored = |object: &ObjectInfo| {
+            self.has_same_attributes(object) && (!self.is_copy || object.etag == body.etag)
+        };
+        let may_be_other_call =
+            record.is_ambiguous(invocation) && !record.get_object().is_some_and(is_stored);
+        let answer = record.apply_once(invocation, |record| {
+            let published = publish(record)?;
+            if may_be_other_call {
+                Err(KeyError::OutcomeForgotten)
+            } else {
+                Ok(Effect::Published(published))
+            }
+        });
         let published = match answer {
             Err(KeyError::AlreadyPublished(content)) => {
                 (content == body.etag.into()).then(|| body.clone())
@@ -161,13 +180,17 @@ impl PutRequest {
     /// Like [`Self::find_equal_digests`], before the body of `size` bytes has been read.
     fn find_similar<'a>(&self, record: &'a KeyRecord, size: u64) -> Option<&'a ObjectInfo> {
         let object = record.get_object().filter(|_| self.replaces_identical_object)?;
+        let is_similar = object.size == size
+            && object.etag.part_count.is_none()
+            && self.has_same_attributes(object);
+        is_similar.then_some(object)
+    }
+
+    fn has_same_attributes(&self, object: &ObjectInfo) -> bool {
         // The object may have got its retention from the bucket's default.
         let mut attributes = self.attributes.clone();
         attributes.lock.retention = attributes.lock.retention.or(object.attributes.lock.retention);
-        let is_similar = object.size == size
-            && object.etag.part_count.is_none()
-            && object.attributes == attributes;
-        is_similar.then_some(object)
+        object.attributes == attributes
     }
 }
 

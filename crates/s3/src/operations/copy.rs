@@ -30,7 +30,7 @@ use crate::protocol::conditions::{
 use crate::protocol::invocation::compute_invocation;
 use crate::protocol::range::resolve_copy_range;
 use crate::protocol::target::parse_path;
-use crate::protocol::time::{format_iso_date, format_precise_date};
+use crate::protocol::time::{format_iso_date, format_object_date};
 use crate::protocol::versions::{VERSION_HEADER, omit_null_version, parse_version_id};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
@@ -86,7 +86,7 @@ async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Docu
         (result, _) => result?,
     };
     let mut xml = XmlWriter::new("CopyObjectResult");
-    xml.add_element("LastModified", format_precise_date(object.modified));
+    xml.add_element("LastModified", format_object_date(object.modified, request.profile));
     xml.add_element("ETag", format_etag(object.etag));
     ChecksumFields::from_object(&object.checksum, object.etag).add_elements(&mut xml);
     let version = omit_null_version(object.version);

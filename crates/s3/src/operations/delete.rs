@@ -1,7 +1,6 @@
 //! DeleteObject and DeleteObjects.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use barrow_config::Right;
 use barrow_protocol::StoreError;
@@ -12,7 +11,6 @@ use barrow_protocol::records::{
 use barrow_types::{ObjectKey, VersionId};
 use futures::{StreamExt, TryFutureExt, stream};
 use http::StatusCode;
-use http::header::USER_AGENT;
 
 use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
@@ -99,51 +97,42 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
     let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
     // After an early 200 only single keys can fail.
     request.get_bucket().await?;
-    // s3cmd, which sends no User-Agent, reads only the status. An unset signal prevents an early 200.
-    let reads_result = request.head.headers.contains_key(USER_AGENT);
-    respond_with_keep_alive(
-        request,
-        (!reads_result).then(Arc::default),
-        move |request| async move {
-            let (request, key_check) = (&request, request.record_key_check());
-            let signed = &check_signing_order(request, &objects).await?;
-            // The versions of one key are deleted in turn, since they would invalidate each other's reads.
-            let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
-            for (index, object) in objects.into_iter().enumerate() {
-                versions_by_key.entry(object.key.clone()).or_default().push((index, object));
+    let reads_result = request.profile.reads_deletion_errors;
+    respond_with_keep_alive(request, None, move |request| async move {
+        let (request, key_check) = (&request, request.record_key_check());
+        let signed = &check_signing_order(request, &objects).await?;
+        // The versions of one key are deleted in turn, since they would invalidate each other's reads.
+        let mut versions_by_key = BTreeMap::<_, Vec<_>>::new();
+        for (index, object) in objects.into_iter().enumerate() {
+            versions_by_key.entry(object.key.clone()).or_default().push((index, object));
+        }
+        let deletions = stream::iter(versions_by_key.into_values())
+            .map(|versions| delete_listed_versions(request, signed, versions, key_check.clone()));
+        let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
+        outcomes.sort_by_key(|(index, _)| *index);
+        if !reads_result || request.arrival.elapsed() < KEEP_ALIVE_DELAY {
+            check_server_errors(outcomes.iter().map(|(_, (result, _))| result), reads_result)?;
+        }
+        let mut xml = XmlWriter::new("DeleteResult");
+        for (_, (result, object)) in outcomes {
+            if result.is_ok() && is_quiet {
+                continue;
             }
-            let deletions = stream::iter(versions_by_key.into_values()).map(|versions| {
-                delete_listed_versions(request, signed, versions, key_check.clone())
-            });
-            let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
-            outcomes.sort_by_key(|(index, _)| *index);
-            if !reads_result || request.arrival.elapsed() < KEEP_ALIVE_DELAY {
-                check_server_errors(outcomes.iter().map(|(_, (result, _))| result), reads_result)?;
-            }
-            let mut xml = XmlWriter::new("DeleteResult");
-            for (_, (result, object)) in outcomes {
-                if result.is_ok() && is_quiet {
-                    continue;
-                }
-                xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
-                    xml.add_key(&object.key);
-                    xml.add_optional(
-                        "VersionId",
-                        object.version_id.filter(|id| is_representable(id)),
-                    );
-                    match result {
-                        Ok(Deletion { version, is_delete_marker: true }) => {
-                            xml.add_element("DeleteMarker", true);
-                            xml.add_optional("DeleteMarkerVersionId", version);
-                        }
-                        Ok(_) => {}
-                        Err(error) => error.add_elements(xml),
+            xml.add_parent(if result.is_ok() { "Deleted" } else { "Error" }, |xml| {
+                xml.add_key(&object.key);
+                xml.add_optional("VersionId", object.version_id.filter(|id| is_representable(id)));
+                match result {
+                    Ok(Deletion { version, is_delete_marker: true }) => {
+                        xml.add_element("DeleteMarker", true);
+                        xml.add_optional("DeleteMarkerVersionId", version);
                     }
-                });
-            }
-            Ok(xml.into())
-        },
-    )
+                    Ok(_) => {}
+                    Err(error) => error.add_elements(xml),
+                }
+            });
+        }
+        Ok(xml.into())
+    })
     .await
 }
 

@@ -19,7 +19,6 @@ use super::object_lock::add_lock_headers;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::attributes::add_stored_headers;
 use crate::protocol::checksum::ChecksumFields;
-use crate::protocol::client::ClientKind;
 use crate::protocol::conditions::{
     ReadDecision, evaluate_read_conditions, format_etag, is_range_current,
 };
@@ -63,7 +62,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     add_stored_headers(
         &object.attributes.headers,
         &request.query,
-        &request.head.headers,
+        request.profile,
         response.headers_mut(),
     )?;
     if evaluate_read_conditions(&request.head.headers, "", &opened)? == ReadDecision::NotModified {
@@ -100,10 +99,8 @@ pub async fn get_object(request: &Request) -> Result<Response> {
 
 /// The CRT client resolves a suffix range with HEAD, and fails without `Content-Range`, which has no
 /// valid value for an empty object. RFC 9110 gives that header no meaning in a 200.
-fn is_crt_range_probe(Request { head, .. }: &Request) -> bool {
-    head.method == Method::HEAD
-        && head.headers.contains_key("range")
-        && ClientKind::from_headers(&head.headers) == ClientKind::Crt
+fn is_crt_range_probe(Request { head, profile, .. }: &Request) -> bool {
+    profile.is_crt && head.method == Method::HEAD && head.headers.contains_key("range")
 }
 
 async fn open_body(

@@ -21,7 +21,6 @@ use tracing::Instrument;
 
 use crate::audit::Effect;
 use crate::error::{ErrorCode, Result};
-use crate::protocol::client::ClientKind;
 use crate::protocol::versions::VERSION_HEADER;
 use crate::protocol::xml::{XML_DECLARATION, XmlWriter};
 use crate::request::Request;
@@ -85,13 +84,12 @@ fn wait_for_early_status(
     copy_started: Option<Arc<SetOnce<()>>>,
 ) -> impl Future<Output = ()> + use<> {
     // HTTP/1.0 has no chunked encoding, so a response that a crash truncates would look complete.
-    let handles_late_error = request.head.version > Version::HTTP_10
-        && ClientKind::from_headers(&request.head.headers)
-            .handles_late_error(copy_started.is_some());
+    let detects_late_errors =
+        request.head.version > Version::HTTP_10 && request.profile.detects_late_errors;
     let delay = sleep_until(request.arrival + KEEP_ALIVE_DELAY);
     async move {
         match copy_started {
-            _ if !handles_late_error => pending().await,
+            _ if !detects_late_errors => pending().await,
             Some(started) => *started.wait().await,
             None => {}
         }

@@ -8,11 +8,9 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 
 use super::multipart::add_upload_elements;
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::protocol::client::is_botocore;
-use crate::protocol::client::needs_whole_seconds;
 use crate::protocol::conditions::format_etag;
 use crate::protocol::query::parse_page_size;
-use crate::protocol::time::{format_iso_date, format_precise_date};
+use crate::protocol::time::{format_iso_date, format_object_date, format_precise_date};
 use crate::protocol::values::{parse_flag, parse_keyword};
 use crate::protocol::versions::parse_version_id;
 use crate::protocol::xml::{XmlWriter, is_representable};
@@ -26,8 +24,7 @@ pub async fn list_objects(request: &Request) -> Result<Response> {
 
     let mut xml = XmlWriter::new("ListBucketResult");
     xml.add_element("Name", bucket);
-    // Of all the names in all listings, botocore does not decode this one.
-    if is_botocore(&request.head.headers) && is_representable(prefix) {
+    if !request.profile.decodes_listed_prefix && is_representable(prefix) {
         xml.add_element("Prefix", prefix);
     } else {
         listing.add_name(&mut xml, "Prefix", prefix);
@@ -109,10 +106,11 @@ pub async fn list_object_versions(request: &Request) -> Result<Response> {
     }
     xml.add_element("MaxKeys", listing.request.limit);
     let get_element =
-        |it: &ListedVersion| if it.object.is_some() { "Version" } else { "DeleteMarker" };
+        |version: &ListedVersion| if version.object.is_some() { "Version" } else { "DeleteMarker" };
     listing.add_page(&mut xml, &page, get_element, |xml, version| {
         xml.add_element("VersionId", version.id);
         xml.add_element("IsLatest", version.is_latest);
+        // Tools merge versions and delete markers by their dates, and rclone names versions by them.
         xml.add_element("LastModified", format_precise_date(version.modified));
         if let Some(object) = &version.object {
             add_content_elements(xml, object);
@@ -226,12 +224,7 @@ fn get_continuation_entry<T>(page: &ListPage<T>) -> Option<&ListEntry<T>> {
 }
 
 fn add_object_elements(request: &Request, xml: &mut XmlWriter, object: &ObjectSummary) {
-    let modified = object.modified;
-    if needs_whole_seconds(&request.head.headers) {
-        xml.add_element("LastModified", format_iso_date(modified));
-    } else {
-        xml.add_element("LastModified", format_precise_date(modified));
-    }
+    xml.add_element("LastModified", format_object_date(object.modified, request.profile));
     add_content_elements(xml, object);
 }
 

@@ -91,6 +91,7 @@ pub async fn store_object(
         replaces_identical_object: guard.denial.is_some() && !has_condition && source.is_none(),
         watch: Some(request.watch.clone()),
         client_left: request.client_left.clone(),
+        is_copy: request.head.headers.contains_key("x-amz-copy-source"),
         source,
     };
     let object =

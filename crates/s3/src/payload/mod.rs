@@ -30,7 +30,6 @@ use self::verified::{ExpectedDigests, Source};
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::checksum::{parse_body_checksum, parse_content_md5};
-use crate::protocol::client::ClientKind;
 use crate::rate_monitor::RateMonitor;
 use crate::request::Request;
 
@@ -125,10 +124,7 @@ impl Payload {
             // hyper omits it for an empty body, which desynchronizes older versions of botocore.
             Some(value) => value.eq_ignore_ascii_case("100-continue") && self.body.is_end_stream(),
             // It disables a response timeout that the CRT client derives from its first parts.
-            None => {
-                ClientKind::from_headers(headers) == ClientKind::Crt
-                    && request.query.contains("partNumber")
-            }
+            None => request.profile.is_crt && request.query.contains("partNumber"),
         };
         let (sha256, decoder) = match self.signing {
             PayloadSigning::Unsigned => (None, None),

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue};
 
-use super::client::is_botocore;
+use super::client::ClientProfile;
 use super::headers::{HeaderMapExt, create_header};
 use super::query::Query;
 use super::tags::{MAX_OBJECT_TAG_COUNT, collect_tags};
@@ -92,16 +92,14 @@ fn remove_transport_encoding(encodings: &[u8]) -> Vec<u8> {
     kept.join(&b',').trim_ascii().to_vec()
 }
 
-/// Adds the stored headers to a response, with the `response-*` overrides in `query`.
+/// Adds the stored headers to a response, with the `response-*` overrides in `query`. As on Amazon S3,
+/// user metadata is ASCII, because many clients refuse or garble other bytes in a header.
 pub fn add_stored_headers(
     stored: &StoredHeaders,
     query: &Query,
-    request_headers: &HeaderMap,
+    profile: &ClientProfile,
     headers: &mut HeaderMap,
 ) -> Result<()> {
-    // botocore and s3cmd, which has no `User-Agent`, cannot send raw bytes again. mc and rclone do not
-    // decode.
-    let needs_ascii = is_botocore(request_headers) || !request_headers.contains_key("user-agent");
     let default = [("content-type", DEFAULT_CONTENT_TYPE.as_bytes())];
     let stored = stored.iter().map(|(name, value)| (name.as_str(), value.as_ref()));
     let overrides = query
@@ -110,7 +108,7 @@ pub fn add_stored_headers(
         .filter(|(name, value)| CONTENT_HEADERS.contains(name) && !value.is_empty());
     for (name, value) in default.into_iter().chain(stored).chain(overrides) {
         let encoded = encode_metadata_value(value)
-            .filter(|_| needs_ascii && name.starts_with(METADATA_PREFIX));
+            .filter(|_| !profile.needs_raw_metadata && name.starts_with(METADATA_PREFIX));
         let (name, value) = create_header(name, encoded.as_deref().unwrap_or(value))?;
         headers.insert(name, value);
     }

@@ -1,94 +1,144 @@
-//! What a client reveals about itself.
+//! The table of S3 clients whose behaviour is known, and which `User-Agent` identifies each.
+//!
+//! A proxy can rewrite or remove that header, so no guarantee may depend on it. A client that is not
+//! in the table gets [`UNKNOWN`]: the answer that cannot lose data, and otherwise that of Amazon S3.
+//! Every other profile departs from it only where the client's source code shows that to be safe.
+//! `docs/clients.md` has the same table for users, and `journal/client-profiles.md` the evidence.
 
+use std::time::Duration;
+
+use barrow_protocol::records::IdReuse;
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
+use crate::pools::SHORT_QUEUE_TIMEOUT;
 
-const OTHER_AWS_AGENTS: [&str; 4] = ["Botocore/", "aws-cli/", "aws-sdk-go", "rclone/"];
+/// Below the 6 s after which the SDK for Rust abandons a body that is not being read.
+const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The CRT client counts an interim response as progress, and restarts its timeout of 30 s.
+const CRT_INTERIM_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The clients that need special treatment; see `docs/clients.md`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ClientKind {
-    /// The transfer client of the AWS Common Runtime.
-    Crt,
-    JavaSdk,
-    RustSdk,
-    /// Another SDK of AWS that finds an error in the body of any 200, or rclone, which uses one.
-    OtherAwsSdk,
-    /// Any further SDK of AWS, or a client without `User-Agent`, such as s3cmd. It finds an error in
-    /// the body of a Complete's 200.
-    ChecksComplete,
-    /// Includes minio-go, which overlooks that error in a copy, and minio-py, which does in a Complete.
-    /// The SDK for JavaScript looks for it only in the first 3,000 bytes.
-    Other,
+/// Everything in which the answer to a request depends on its client.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ClientProfile {
+    /// Whether two calls can have the same `amz-sdk-invocation-id`.
+    pub id_reuse: IdReuse,
+    /// It finds an `<Error>` in the body of a response with status 200, so it can get an early 200.
+    pub detects_late_errors: bool,
+    /// It reads the errors of single keys in the result of DeleteObjects.
+    pub reads_deletion_errors: bool,
+    /// The longest time between the `100 Continue` responses that keep a long request alive.
+    /// `None` if the client takes one for the final response.
+    pub max_interim_interval: Option<Duration>,
+    /// How long a part, object or copy may wait for a permit before the client would time out.
+    pub max_queue_time: Duration,
+    /// How long it waits for the server to read a body, if that is less than `max_queue_time`. Its
+    /// retries then follow each other so quickly that the server must delay their refusals.
+    pub max_unread_body_time: Option<Duration>,
+    /// It can send any body again, because it takes none from a stream.
+    pub resends_bodies: bool,
+    /// It is the transfer client of the AWS Common Runtime, which differs from HTTP clients in its
+    /// attempt numbers, its response timeout for parts and its HEAD requests with a range.
+    pub is_crt: bool,
+    /// It does not decode RFC 2047 in user metadata, and can send bytes above 127 in a header.
+    pub needs_raw_metadata: bool,
+    /// It compares the milliseconds of listed dates, and so notices a replacement within one second.
+    pub compares_milliseconds: bool,
+    /// It decodes the `Prefix` in the result of ListObjects with `encoding-type=url`.
+    pub decodes_listed_prefix: bool,
 }
 
-impl ClientKind {
-    pub fn from_headers(headers: &HeaderMap) -> Self {
-        match headers.get_text("user-agent") {
-            Ok(Some(agent)) if agent.contains("minio-go") => Self::Other,
-            Ok(Some(agent)) if agent.contains("aws-sdk-js") => Self::Other,
-            Ok(Some(agent)) if agent.contains("CRTS3NativeClient") => Self::Crt,
-            Ok(Some(agent)) if agent.contains("aws-sdk-rust") => Self::RustSdk,
-            Ok(Some(agent)) if agent.contains("aws-sdk-java") => Self::JavaSdk,
-            Ok(Some(agent)) if OTHER_AWS_AGENTS.iter().any(|it| agent.contains(it)) => {
-                Self::OtherAwsSdk
-            }
-            Ok(Some(agent)) if agent.contains("aws-sdk-") => Self::ChecksComplete,
-            Ok(None) => Self::ChecksComplete,
-            _ => Self::Other,
+const UNKNOWN: ClientProfile = ClientProfile {
+    id_reuse: IdReuse::Unknown,
+    detects_late_errors: false,
+    reads_deletion_errors: true,
+    max_interim_interval: Some(Duration::MAX),
+    max_queue_time: Duration::MAX,
+    max_unread_body_time: None,
+    resends_bodies: false,
+    is_crt: false,
+    needs_raw_metadata: false,
+    compares_milliseconds: false,
+    decodes_listed_prefix: true,
+};
+
+/// This is s3cmd, or any client behind a proxy that removes the header.
+const WITHOUT_USER_AGENT: ClientProfile = ClientProfile {
+    reads_deletion_errors: false,
+    max_interim_interval: None,
+    resends_bodies: true,
+    ..UNKNOWN
+};
+
+const UNIQUE_IDS: ClientProfile = ClientProfile { id_reuse: IdReuse::Never, ..UNKNOWN };
+const AWS_SDK: ClientProfile = ClientProfile { detects_late_errors: true, ..UNIQUE_IDS };
+const BOTOCORE: ClientProfile =
+    ClientProfile { resends_bodies: true, decodes_listed_prefix: false, ..AWS_SDK };
+
+/// The CRT client detects a late error, but the program around it may discard that: the SDK for Java
+/// did until June 2026. Its ids can come from that program too.
+const CRT: ClientProfile = ClientProfile {
+    max_interim_interval: Some(CRT_INTERIM_INTERVAL),
+    max_queue_time: SHORT_QUEUE_TIMEOUT,
+    is_crt: true,
+    ..UNKNOWN
+};
+const BOTOCORE_CRT: ClientProfile =
+    ClientProfile { max_queue_time: SHORT_QUEUE_TIMEOUT, is_crt: true, ..BOTOCORE };
+
+/// A row applies if each of its names starts a product in `User-Agent`, in any case. The first such
+/// row wins, so the clients that overlook late errors precede those that detect them.
+const PROFILES: &[(&[&str], ClientProfile)] = &[
+    (&["CRTS3NativeClient", "aws-sdk-java"], ClientProfile { id_reuse: IdReuse::Never, ..CRT }),
+    (&["CRTS3NativeClient", "aws-cli/"], BOTOCORE_CRT),
+    (&["CRTS3NativeClient", "botocore/"], BOTOCORE_CRT),
+    (&["CRTS3NativeClient"], CRT),
+    // mc is built on it.
+    (
+        &["minio-go"],
+        ClientProfile { needs_raw_metadata: true, compares_milliseconds: true, ..UNKNOWN },
+    ),
+    (&["aws-sdk-cpp"], ClientProfile { id_reuse: IdReuse::AfterFork, ..UNKNOWN }),
+    (&["aws-sdk-dotnet"], UNIQUE_IDS),
+    (&["aws-sdk-js"], UNIQUE_IDS),
+    (&["aws-sdk-ruby"], UNIQUE_IDS),
+    (&["aws-cli/"], BOTOCORE),
+    // boto3, and aiobotocore, on which the s3fs of fsspec is built.
+    (&["botocore/"], BOTOCORE),
+    (&["rclone/"], ClientProfile { needs_raw_metadata: true, ..AWS_SDK }),
+    (&["aws-sdk-go-v2"], AWS_SDK),
+    // Version 1 sends no ids. s5cmd is built on it, and adds no name of its own.
+    (
+        &["aws-sdk-go/"],
+        ClientProfile { detects_late_errors: true, compares_milliseconds: true, ..UNKNOWN },
+    ),
+    (&["aws-sdk-java"], ClientProfile { max_queue_time: SHORT_QUEUE_TIMEOUT, ..AWS_SDK }),
+    (&["aws-sdk-kotlin"], AWS_SDK),
+    (&["aws-sdk-swift"], AWS_SDK),
+    (
+        &["aws-sdk-rust"],
+        ClientProfile {
+            id_reuse: IdReuse::AfterFork,
+            max_unread_body_time: Some(RUST_SDK_QUEUE_TIMEOUT),
+            ..AWS_SDK
+        },
+    ),
+];
+
+impl ClientProfile {
+    pub fn from_headers(headers: &HeaderMap) -> &'static Self {
+        let user_agent = headers.join_values("user-agent");
+        if user_agent.is_empty() {
+            return &WITHOUT_USER_AGENT;
         }
+        let products: Vec<_> = user_agent.split(|byte| b" \t,;()".contains(byte)).collect();
+        let has_product = |name: &&str| {
+            let mut prefixes = products.iter().filter_map(|product| product.get(..name.len()));
+            prefixes.any(|prefix| prefix.eq_ignore_ascii_case(name.as_bytes()))
+        };
+        let row = PROFILES.iter().find(|(names, _)| names.iter().all(has_product));
+        row.map_or(&UNKNOWN, |(_, profile)| profile)
     }
-
-    /// Returns whether the client is known to notice an error that follows status 200.
-    pub fn handles_late_error(self, is_copy: bool) -> bool {
-        match self {
-            Self::Crt | Self::JavaSdk | Self::RustSdk | Self::OtherAwsSdk => true,
-            Self::ChecksComplete => !is_copy,
-            Self::Other => false,
-        }
-    }
-}
-
-/// What is known about the `amz-sdk-invocation-id` of a client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum InvocationIdKind {
-    /// Two calls never share an id.
-    Random,
-    /// Forked processes draw the same ids. The retry of a new call whose first attempt was lost
-    /// would look like the retry of an old call.
-    Repeating,
-    Unknown,
-}
-
-impl InvocationIdKind {
-    pub fn from_headers(headers: &HeaderMap) -> Self {
-        const RANDOM_ID_AGENTS: [&str; 12] = [
-            "Botocore/",
-            "aws-cli/",
-            "aws-sdk-dotnet",
-            "aws-sdk-go-v2",
-            "aws-sdk-java",
-            "aws-sdk-js",
-            "aws-sdk-kotlin",
-            "aws-sdk-ruby",
-            "aws-sdk-rust",
-            "aws-sdk-swift",
-            "CRTS3NativeClient",
-            "rclone/",
-        ];
-        match headers.get_text("user-agent") {
-            Ok(Some(agent)) if agent.contains("aws-sdk-cpp") => Self::Repeating,
-            Ok(Some(agent)) if RANDOM_ID_AGENTS.iter().any(|it| agent.contains(it)) => Self::Random,
-            _ => Self::Unknown,
-        }
-    }
-}
-
-/// Returns whether the client is boto3, the AWS CLI or another user of botocore.
-pub fn is_botocore(headers: &HeaderMap) -> bool {
-    let agent = headers.get_text("user-agent").ok().flatten().unwrap_or_default();
-    agent.contains("Botocore/") || agent.contains("aws-cli/")
 }
 
 /// Returns whether the client is known to be able to retry a PutObject, which it is not if the body is
@@ -98,18 +148,7 @@ pub fn can_resend_body(headers: &HeaderMap) -> bool {
         .is_some_and(|hash| hash.as_bytes().iter().all(u8::is_ascii_hexdigit));
     has_sha256
         || headers.contains_key("content-md5")
-        || !headers.contains_key("user-agent")
-        || has_any_agent(headers, &["Botocore/", "aws-cli/"])
-}
-
-/// Returns whether the client compares listed dates with times of files that it has truncated to seconds.
-pub fn needs_whole_seconds(headers: &HeaderMap) -> bool {
-    has_any_agent(headers, &["aws-cli/", "rclone/"])
-}
-
-fn has_any_agent(headers: &HeaderMap, names: &[&str]) -> bool {
-    let agent = headers.get_text("user-agent").ok().flatten().unwrap_or_default();
-    names.iter().any(|name| agent.contains(name))
+        || ClientProfile::from_headers(headers).resends_bodies
 }
 
 /// Returns the attempt in `amz-sdk-request: attempt=2; max=3`.
@@ -125,39 +164,54 @@ pub fn get_attempt_number(headers: &HeaderMap) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use http::HeaderValue;
+    use http::header::USER_AGENT;
+
     use super::*;
 
+    fn find_profile(user_agent: impl AsRef<[u8]>) -> &'static ClientProfile {
+        let value = HeaderValue::from_bytes(user_agent.as_ref()).unwrap();
+        ClientProfile::from_headers(&HeaderMap::from_iter([(USER_AGENT, value)]))
+    }
+
     #[test]
-    fn only_known_clients_handle_a_late_error() {
-        for (agent, expected_for_complete, expected_for_copy) in [
-            (Some("rclone/v1.73.3"), true, true),
-            (Some("aws-sdk-cpp/1.11.920"), true, false),
-            (None, true, false),
-            (Some("aws-sdk-js/3.901.0"), false, false),
-            (Some("MinIO (Linux; x86_64) minio-py/7.2.20"), false, false),
-            (Some("MinIO (linux; amd64) minio-go/v7.0.90"), false, false),
-            (Some("curl/8.5.0"), false, false),
+    fn clients_get_the_guarantees_that_their_source_permits() {
+        use IdReuse::{AfterFork, Never, Unknown};
+        for (user_agent, expected_id_reuse, detects_late_errors) in [
+            ("Boto3/1.45.11 md/Botocore#1.45.11 ua/2.1 Botocore/1.45.11", Never, true),
+            ("aiobotocore/3.12.0 md/Botocore#1.45.11 ua/2.1 botocore/1.45.11", Never, true),
+            ("aws-cli/2.36.47 md/awscrt#0.36.2 CRTS3NativeClient/0.1.x", Never, true),
+            ("aws-sdk-java/2.31.0 md/io#sync md/http#Apache ua/2.1", Never, true),
+            ("Hadoop 3.3.6, aws-sdk-java/1.12.367 Linux/6.1", Never, true),
+            ("aws-sdk-java/2.31.0 md/http#s3crt CRTS3NativeClient/0.1.x", Never, false),
+            ("aws-sdk-cpp/1.11.920 CRTS3NativeClient/0.1.x", Unknown, false),
+            ("aws-sdk-cpp/1.11.920 ua/2.1", AfterFork, false),
+            ("aws-sdk-rust/1.3.5 os/linux", AfterFork, true),
+            ("aws-sdk-go/1.44.298 (go1.22; linux; amd64)", Unknown, true),
+            ("aws-sdk-go-v2/1.39.0 ua/2.1", Never, true),
+            ("aws-sdk-js/3.901.0 ua/2.1", Never, false),
+            ("aws-sdk-ruby3/3.233.0 ua/2.1", Never, false),
+            ("rclone/v1.73.3", Never, true),
+            ("MinIO (linux; amd64) minio-go/v7.0.90 aws-cli/1", Unknown, false),
+            ("", Unknown, false),
         ] {
-            let header = agent.map(|agent| (http::header::USER_AGENT, agent.parse().unwrap()));
-            let kind = ClientKind::from_headers(&HeaderMap::from_iter(header));
-            assert_eq!(kind.handles_late_error(false), expected_for_complete, "{agent:?}");
-            assert_eq!(kind.handles_late_error(true), expected_for_copy, "{agent:?}");
+            let profile = find_profile(user_agent);
+            assert_eq!(profile.id_reuse, expected_id_reuse, "{user_agent}");
+            assert_eq!(profile.detects_late_errors, detects_late_errors, "{user_agent}");
         }
     }
 
     #[test]
-    fn clients_are_recognized() {
-        for (agent, expected) in [
-            ("aws-sdk-java/2.31.0 md/io#sync md/http#Apache ua/2.1", ClientKind::JavaSdk),
-            ("aws-sdk-java/2.31.0 md/http#s3crt CRTS3NativeClient/0.1.x", ClientKind::Crt),
-            ("aws-sdk-rust/1.3.5 os/linux", ClientKind::RustSdk),
-            ("Boto3/1.40.0 md/Botocore#1.40.0 Botocore/1.40.0", ClientKind::OtherAwsSdk),
-            ("MinIO (linux; amd64) minio-go/v7.0.90 aws-cli/1", ClientKind::Other),
-            ("curl/8.5.0", ClientKind::Other),
+    fn name_counts_only_at_the_start_of_a_product() {
+        for user_agent in [
+            &b"object_store/0.14.2"[..],
+            b"MinIO (Linux; x86_64) minio-py/7.2.20",
+            b"aws-sdk-future/1.0",
+            b"not-rclone/1.0 app/aws-sdk-java",
+            b"\xff\xfe",
         ] {
-            let headers =
-                HeaderMap::from_iter([(http::header::USER_AGENT, agent.parse().unwrap())]);
-            assert_eq!(ClientKind::from_headers(&headers), expected, "{agent}");
+            assert_eq!(find_profile(user_agent), &UNKNOWN, "{user_agent:?}");
         }
+        assert_eq!(find_profile(b"caf\xe9,AWS-CLI/2"), &BOTOCORE);
     }
 }

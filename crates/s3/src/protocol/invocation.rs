@@ -4,30 +4,26 @@ use barrow_gateway::BucketCall;
 use barrow_protocol::records::{Attempt, BucketSignature, Invocation, InvocationId};
 use barrow_types::{Timestamp, VersionId};
 
-use super::client::{InvocationIdKind, find_attempt_number};
+use super::client::find_attempt_number;
 use super::headers::HeaderMapExt;
 use crate::authentication::find_signing_time;
 use crate::request::Request;
 
-/// Returns `None` if the client sends no usable id. The same id from another access key or in
+/// Returns `None` if the client sends no id. The same id from another access key or in
 /// another operation is a different invocation, so it cannot suppress this request. Nor can the
 /// deletion of another `version` of the key in the same DeleteObjects.
 pub fn compute_invocation(request: &Request, version: Option<VersionId>) -> Option<Invocation> {
     let (headers, gateway) = (&request.head.headers, request.get_gateway());
-    let (id, kind) =
-        (headers.join_values("amz-sdk-invocation-id"), InvocationIdKind::from_headers(headers));
-    if id.is_empty() || kind == InvocationIdKind::Repeating {
+    let id = headers.join_values("amz-sdk-invocation-id");
+    if id.is_empty() {
         return None;
     }
     let operation = (request.head.method.as_str(), headers.join_values("x-amz-copy-source"));
     let signed_at = find_signing_time(headers)
         .map_or_else(|| gateway.environment.get_timestamp(), Timestamp::from_system_time);
     let attempt = Attempt::new(find_attempt_number(headers), signed_at, request.id.get_nonce());
-    Some(Invocation {
-        id: InvocationId::from_identity(&(&request.access_key.id, operation, version, id)),
-        attempt: Some(attempt),
-        has_random_id: kind == InvocationIdKind::Random,
-    })
+    let id = InvocationId::from_identity(&(&request.access_key.id, operation, version, id));
+    Some(Invocation::new(id, attempt, request.profile.id_reuse))
 }
 
 /// Like [`compute_invocation`], for a change of a bucket. The same id with another subresource or

@@ -10,6 +10,8 @@ use jiff::fmt::rfc2822::DateTimeParser;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
+use super::client::ClientProfile;
+
 /// Formats `time` as `Fri, 08 Jan 2027 02:13:23 GMT`.
 pub fn format_http_date(time: Timestamp) -> impl Display {
     convert_timestamp(time).strftime("%a, %d %b %Y %H:%M:%S GMT")
@@ -23,6 +25,15 @@ pub fn format_iso_date(time: Timestamp) -> impl Display {
 /// Like [`format_iso_date`], with milliseconds.
 pub fn format_precise_date(time: Timestamp) -> impl Display {
     convert_timestamp(time).strftime("%Y-%m-%dT%H:%M:%S%.3fZ")
+}
+
+/// Formats the date of an object for a document. It has the whole seconds of `Last-Modified`, as on
+/// Amazon S3, because sync tools copy an object again if the two differ.
+pub fn format_object_date(time: Timestamp, profile: &ClientProfile) -> String {
+    match profile.compares_milliseconds {
+        true => format_precise_date(time).to_string(),
+        false => format_iso_date(time).to_string(),
+    }
 }
 
 /// Rounds up to a millisecond, so that no deadline comes early.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{Attempt, Invocation, InvocationId};
+use barrow_protocol::records::{Attempt, IdReuse, Invocation, InvocationId};
 use barrow_types::{NodeId, Timestamp, mark_rare_branch};
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ const CLOCK_STEP_MS: u64 = 60_000;
 #[derive(Default)]
 pub struct Invocations {
     pub count: Cell<usize>,
-    /// The id of a call whose attempts have all been answered.
+    /// The id of a call that has succeeded with a single attempt.
     reusable_id: Cell<Option<InvocationId>>,
 }
 
@@ -118,26 +118,44 @@ impl Workload<'_> {
     {
         let random = &self.world.random;
         if random.generate_bool(0.3) {
-            let id = invocations.reusable_id.get().filter(|_| random.generate_bool(0.5));
-            let invocation = id.map(|id| self.sign_attempt(id, 1, false));
+            let id = invocations.reusable_id.take().filter(|_| random.generate_bool(0.5));
+            // In the second of the earlier call, this one could not be told from a resent request.
+            sleep(SIGNING_RESOLUTION * u32::from(id.is_some())).await;
+            let invocation = id.map(|id| self.sign_attempt(id, 1, IdReuse::AfterFork));
             return Ok(self.send_once(|connection| request(connection, invocation)).await);
         }
         invocations.count.update(|count| count + 1);
         let id = InvocationId::from_identity(&self.advance_tick());
-        let reply = self.run_invocation(id, request).await?;
+        let attempt_count = &Cell::new(0);
+        let send_counted = move |connection, invocation| {
+            attempt_count.update(|count| count + 1);
+            request(connection, invocation)
+        };
+        let reply = self.run_invocation(id, send_counted).await?;
         invocations
             .reusable_id
-            .set((reply.result.is_ok() && !reply.has_unknown_outcome).then_some(id));
+            .set((reply.result.is_ok() && attempt_count.get() == 1).then_some(id));
         Ok(reply)
     }
 
-    fn sign_attempt(&self, id: InvocationId, number: u32, has_random_id: bool) -> Invocation {
-        let nonce = self.world.random.generate_u64() as u32;
-        let attempt = Attempt::new(Some(number), self.world.get_timestamp(), nonce);
-        Invocation { id, attempt: Some(attempt), has_random_id }
+    fn sign_attempt(&self, id: InvocationId, number: u32, id_reuse: IdReuse) -> Invocation {
+        self.create_request(id, number, self.world.get_timestamp(), id_reuse)
     }
 
-    /// A proxy may delay the first attempt past its retries. All must get the same final answer.
+    /// Each request has its own nonce, even if it repeats the signature of another.
+    fn create_request(
+        &self,
+        id: InvocationId,
+        number: u32,
+        signed_at: Timestamp,
+        id_reuse: IdReuse,
+    ) -> Invocation {
+        let nonce = self.world.random.generate_u64() as u32;
+        Invocation::new(id, Attempt::new(Some(number), signed_at, nonce), id_reuse)
+    }
+
+    /// A proxy may delay the first attempt past its retries, or deliver it twice. All requests must
+    /// get the same final answer.
     async fn run_invocation<T: Clone + Debug + PartialEq + Send, F>(
         &self,
         id: InvocationId,
@@ -157,17 +175,30 @@ impl Workload<'_> {
             }
             result
         };
-        let has_random_id = random.generate_bool(0.5);
+        let id_reuse = match random.generate_u64() % 4 {
+            0 => IdReuse::AfterFork,
+            1 => IdReuse::Unknown,
+            _ => IdReuse::Never,
+        };
+        // Like the CRT client, which may be unknown behind a proxy.
+        let repeats_first_number = id_reuse != IdReuse::AfterFork && random.generate_bool(0.3);
         let is_delayed = self.world.has_unreliable_clients.get() && random.generate_bool(0.3);
+        let is_resent = is_delayed && random.generate_bool(0.5);
+        let first_signed_at = self.world.get_timestamp();
+        let sign_first_attempt = || self.create_request(id, 1, first_signed_at, id_reuse);
         let send_delayed = async {
-            let invocation = is_delayed.then(|| self.sign_attempt(id, 1, has_random_id))?;
+            let invocation = is_delayed.then(sign_first_attempt)?;
             sleep(SIGNING_RESOLUTION + random.generate_delay(MAX_DUPLICATE_DELAY)).await;
             Some(send_attempt(invocation).await)
         };
         let retries = retry_request(async |index| {
-            let number = index + u32::from(is_delayed);
-            sleep(SIGNING_RESOLUTION * u32::from(number > 1)).await;
-            send_attempt(self.sign_attempt(id, number, has_random_id)).await
+            let number = index + u32::from(is_delayed && !is_resent);
+            if number == 1 {
+                return send_attempt(sign_first_attempt()).await;
+            }
+            sleep(SIGNING_RESOLUTION).await;
+            let number = if repeats_first_number { 1 } else { number };
+            send_attempt(self.sign_attempt(id, number, id_reuse)).await
         });
         let (result, duplicate) = futures::join!(retries, send_delayed);
         let Some((end, first)) = answer.get().cloned() else {
@@ -180,10 +211,10 @@ impl Workload<'_> {
         let is_success = first.is_ok();
         // The answer is lost, and the client's clock steps back before its retry.
         let mut late_retry = None;
-        if has_random_id && random.generate_bool(0.1) {
+        if random.generate_bool(0.1) {
             let signed_at = Timestamp(self.world.get_timestamp().0 - CLOCK_STEP_MS);
-            let attempt = Some(Attempt::new(Some(u32::MAX), signed_at, 0));
-            late_retry = Some(send_attempt(Invocation { id, attempt, has_random_id }).await);
+            let retry = self.create_request(id, u32::MAX, signed_at, id_reuse);
+            late_retry = Some(send_attempt(retry).await);
         }
         for other in duplicate.iter().chain([&result]).chain(&late_retry) {
             let is_equal = other.as_ref().is_err_and(|it| !is_final(it)) || *other == first;

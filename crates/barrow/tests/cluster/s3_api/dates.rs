@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use barrow_client::{Client, Method, Response};
+use barrow_client::{Client, Content, Method, Response};
 use barrow_testkit::wait_until;
 use jiff::Timestamp;
 
 use super::privileges::build_copy;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, start_small_cluster};
-use crate::BUCKET;
 use crate::stored_formats::release::{restart_with, start_release};
+use crate::{BUCKET, KIB};
+
+/// A client that gets dates with milliseconds.
+const MC_AGENT: &str = "MinIO (linux; amd64) minio-go/v7.0.90 mc/2025-08-13";
 
 /// Returns the first `LastModified` in the document of `response`.
 fn parse_document_date(response: &Response) -> Result<Timestamp> {
@@ -24,7 +27,8 @@ fn parse_document_date(response: &Response) -> Result<Timestamp> {
 async fn get_modification_time(client: &Client, key: &str) -> Result<Timestamp> {
     let head = client.send(&build_request(Method::HEAD, key)).await?;
     let time = jiff::fmt::rfc2822::parse(head.get_header("last-modified").unwrap())?.timestamp();
-    let listing = client.send(&build_request(Method::GET, "").with_query("prefix", key)).await?;
+    let listing = build_request(Method::GET, "").with_query("prefix", key);
+    let listing = client.send(&listing.with_header("user-agent", MC_AGENT)).await?;
     let listed_time = parse_document_date(&listing)?;
     assert_eq!(listed_time.as_second(), time.as_second());
     Ok(listed_time)
@@ -83,7 +87,8 @@ async fn rapid_replacements_have_rising_dates_that_are_never_in_the_future() -> 
             1 => client.delete_object(BUCKET, "hot").await?,
             _ => {}
         }
-        let date = parse_document_date(&client.send(&build_copy("source", "hot")).await?)?;
+        let copy = build_copy("source", "hot").with_header("user-agent", MC_AGENT);
+        let date = parse_document_date(&client.send(&copy).await?)?;
         assert!(previous < date && date <= Timestamp::now(), "{date} follows {previous}");
         assert_eq!(get_modification_time(&client, "hot").await?, date);
         previous = date;
@@ -247,16 +252,52 @@ async fn queued_put_is_dated_at_its_arrival() -> Result<()> {
 }
 
 #[tokio::test]
-async fn listing_has_whole_seconds_for_clients_that_truncate_the_times_of_files() -> Result<()> {
+async fn documents_have_whole_seconds_except_for_clients_that_compare_milliseconds() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
     wait_until("an object's date has milliseconds", || async {
         client.put_object(BUCKET, "object", "content").await?;
         Ok(get_modification_time(&client, "object").await?.subsec_millisecond() != 0)
     })
     .await?;
-    for agent in ["rclone/v1.73.3", "aws-cli/2.36.47"] {
-        let listing = build_request(Method::GET, "").with_header("user-agent", agent);
-        assert_eq!(parse_document_date(&client.send(&listing).await?)?.subsec_millisecond(), 0);
+    for agent in ["rclone/v1.73.3", "aws-cli/2.36.47", "aws-sdk-js/3.901.0", "other/1.0", ""] {
+        let listing = build_request(Method::GET, "").with_query("prefix", "object");
+        for request in [listing, build_copy("object", "copy")] {
+            let response = client.send(&request.with_header("user-agent", agent)).await?;
+            assert_eq!(parse_document_date(&response)?.subsec_millisecond(), 0, "{agent}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn download_of_a_large_replacement_resumes_only_with_its_own_date() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    for (key, predecessor, size) in
+        [("master", "draft", KIB), ("large", "draft", 5 << 20), ("placeholder", "", 300 * KIB)]
+    {
+        // The replacement can then arrive in the second of its predecessor.
+        let elapsed = Duration::from_millis(Timestamp::now().subsec_millisecond() as u64);
+        tokio::time::sleep(Duration::from_secs(1) - elapsed).await;
+        client.put_object(BUCKET, key, predecessor).await?;
+        let previous_date = get_http_date(&client, key).await?;
+        if key == "master" {
+            let upload = client.create_upload(BUCKET, key).await?;
+            let part = client.upload_part(&upload, 1, Content::new(1, size)).await?;
+            client.complete_upload(&upload, &[part]).await?;
+        } else {
+            client.put_object(BUCKET, key, Content::new(1, size)).await?;
+        }
+        assert!(get_modification_time(&client, key).await? <= Timestamp::now());
+        let date = get_http_date(&client, key).await?;
+        for (condition, date, expected) in [
+            ("if-unmodified-since", &date, 206),
+            ("if-range", &date, 206),
+            ("if-unmodified-since", &previous_date, 412),
+        ] {
+            let headers = [(condition, date.as_str()), ("range", "bytes=2-3")];
+            let (status, _) = read_conditionally(&client, key, &headers).await?;
+            assert_eq!(status, expected, "{key} {headers:?}");
+        }
     }
     Ok(())
 }

@@ -70,7 +70,12 @@ async fn early_200_is_sent_only_where_a_later_failure_is_noticed() -> Result<()>
     for (version, agent, expected_status) in [
         ("HTTP/1.0", "aws-cli/2.31.0", "400 Bad Request"),
         ("HTTP/1.1", "aws-sdk-js/3.901.0", "400 Bad Request"),
+        ("HTTP/1.1", "aws-sdk-java/2.31.0 CRTS3NativeClient/0.1.x", "400 Bad Request"),
+        ("HTTP/1.1", "aws-sdk-ruby3/3.233.0", "400 Bad Request"),
+        ("HTTP/1.1", "", "400 Bad Request"),
         ("HTTP/1.1", "aws-cli/2.31.0", "200 OK"),
+        ("HTTP/1.1", "aws-cli/2.31.0 CRTS3NativeClient/0.1.x", "200 OK"),
+        ("HTTP/1.1", "aiobotocore/3.12.0 botocore/1.45.11", "200 OK"),
     ] {
         let headers =
             [("user-agent", agent), ("content-length", &length), ("expect", "100-continue")];

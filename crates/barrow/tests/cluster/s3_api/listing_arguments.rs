@@ -46,14 +46,18 @@ async fn uploads_are_listed_after_the_markers_of_s3cmd() -> Result<()> {
 }
 
 #[tokio::test]
-async fn metadata_is_encoded_only_for_clients_that_cannot_send_it_raw() -> Result<()> {
+async fn metadata_is_encoded_except_for_clients_that_need_it_raw() -> Result<()> {
     let (cluster, _) = start_small_cluster(&[]).await?;
     let headers = [("x-amz-meta-title", "é"), ("content-length", "0")];
     let put = sign_head(&cluster, "PUT /masters/master", &headers)?;
     RawConnection::open(&cluster, &put).await?.expect_response("200 OK").await?;
-    for (agent, expected) in
-        [("minio-go/v7", "title: é"), ("Botocore/1", "title: =?UTF-8?B?w6k=?=")]
-    {
+    let (raw, encoded) = ("title: é", "title: =?UTF-8?B?w6k=?=");
+    for (agent, expected) in [
+        ("minio-go/v7", raw),
+        ("rclone/v1.73.3", raw),
+        ("Botocore/1", encoded),
+        ("object_store/0.14.2", encoded),
+    ] {
         let response = get_response(&cluster, "/masters/master", agent).await?;
         assert!(response.contains(expected), "{response}");
     }

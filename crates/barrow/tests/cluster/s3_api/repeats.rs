@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use barrow_client::{Content, Method, Request};
+use barrow_client::{Content, Method, PayloadMode, Request};
 
 use super::access::add_render_key;
 use super::privileges::build_copy;
@@ -84,21 +84,103 @@ fn add_attempt(request: Request, number: u32, signed_at: SystemTime) -> Request 
         .with_signing_time(signed_at)
 }
 
+/// The SDKs whose ids repeat after a fork, a proxy's own name, and a removed header.
+const AGENTS_WITHOUT_UNIQUE_IDS: [&str; 4] =
+    ["aws-sdk-cpp/1.11", "aws-sdk-rust/1.3", "Go-http-client/1.1", ""];
+
 #[tokio::test]
-async fn calls_that_share_an_id_and_a_second_are_all_applied() -> Result<()> {
-    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
-    // The first attempts of the C++ SDK's later calls are lost.
-    for (agent, numbers) in [("other", [1, 1, 1]), ("aws-sdk-cpp/1.11", [1, 2, 3])] {
-        for (number, seed) in numbers.into_iter().zip([1, 1, 2]) {
-            let build =
-                |request| add_attempt(request, number, now).with_header("user-agent", agent);
-            let content = Content::new(seed, KIB);
-            client.send(&build(build_put("object", content))).await?;
-            client.verify_object(BUCKET, "object", content).await?;
-            client.send(&build(build_request(Method::DELETE, "object"))).await?;
-            assert_eq!(get_code(client.get_object(BUCKET, "object").await), "NoSuchKey");
+async fn resent_request_is_never_applied_twice() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.put_object(BUCKET, "source", "source").await?;
+    let agents = AGENTS_WITHOUT_UNIQUE_IDS.map(|agent| (agent, "InternalError"));
+    let agents = agents.into_iter().chain([("aiobotocore/3.12.0 botocore/1.45.11", "OK")]);
+    for (agent_index, (agent, expected_after_change)) in agents.enumerate() {
+        for request_index in 0..4 {
+            let key = &format!("object-{agent_index}-{request_index}");
+            let request = match request_index {
+                0 => build_put(key, Content::new(1, OBJECT_SIZES[0])),
+                1 => build_put(key, Content::new(1, OBJECT_SIZES[1])),
+                2 => build_copy("source", key),
+                _ => build_request(Method::DELETE, key),
+            };
+            let request =
+                add_attempt(request, 1, SystemTime::now()).with_header("user-agent", agent);
+            let (original, repeat) = (client.send(&request).await?, client.send(&request).await?);
+            let version = original.get_header("x-amz-version-id");
+            assert_eq!(repeat.get_header("x-amz-version-id"), version, "{request:?}");
+
+            let master = Content::new(2, KIB);
+            client.put_object(BUCKET, key, master).await?;
+            assert_eq!(get_code(client.send(&request).await), expected_after_change, "{request:?}");
+            client.verify_object(BUCKET, key, master).await?;
         }
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn first_attempts_that_share_an_id_and_a_signature_are_applied_once_for_each_body()
+-> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    for (index, agent) in AGENTS_WITHOUT_UNIQUE_IDS.into_iter().enumerate() {
+        for size in OBJECT_SIZES {
+            let (key, now) = (&format!("object-{index}-{size}"), SystemTime::now());
+            let build_call = |seed| {
+                let put = build_put(key, Content::new(seed, size)).with_header("user-agent", agent);
+                add_attempt(put, 1, now).with_payload_mode(PayloadMode::Unsigned)
+            };
+            for seed in [1, 2, 3] {
+                client.send(&build_call(seed)).await?;
+                client.verify_object(BUCKET, key, Content::new(seed, size)).await?;
+            }
+            assert_eq!(get_code(client.send(&build_call(1)).await), "InternalError");
+            client.verify_object(BUCKET, key, Content::new(3, size)).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn forked_call_of_a_later_second_is_applied() -> Result<()> {
+    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
+    for (key, agent) in [("cpp", "aws-sdk-cpp/1.11"), ("rust", "aws-sdk-rust/1.3")] {
+        for second in [10, 11] {
+            client.put_object(BUCKET, key, "content").await?;
+            let delete = build_request(Method::DELETE, key).with_header("user-agent", agent);
+            client.send(&add_attempt(delete, 1, now + Duration::from_secs(second))).await?;
+            assert_eq!(get_code(client.get_object(BUCKET, key).await), "NoSuchKey");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn ambiguous_request_gets_no_answer_that_is_wrong_for_a_new_call() -> Result<()> {
+    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
+    let send_call = async |request| get_code(client.send(&add_attempt(request, 1, now)).await);
+    let build_lock = |key, seed| build_put(key, Content::new(seed, KIB));
+    let acquire_lock = |key, seed| build_lock(key, seed).with_header("if-none-match", "*");
+
+    assert_eq!(send_call(acquire_lock("lock", 1)).await, "OK");
+    assert_eq!(send_call(acquire_lock("lock", 1)).await, "InternalError");
+    assert_eq!(send_call(acquire_lock("lock", 2)).await, "PreconditionFailed");
+    assert_eq!(send_call(acquire_lock("lock", 3)).await, "PreconditionFailed");
+    assert_eq!(send_call(build_lock("lock", 3)).await, "InternalError");
+    client.verify_object(BUCKET, "lock", Content::new(1, KIB)).await?;
+
+    for (take, expected) in [(1, "OK"), (1, "OK"), (2, "InternalError")] {
+        let put = build_lock("object", 1).with_header("x-amz-meta-take", take);
+        assert_eq!(send_call(put).await, expected);
+    }
+
+    for (seed, expected) in [(1, "OK"), (2, "InternalError")] {
+        client.put_object(BUCKET, "source", Content::new(seed, KIB)).await?;
+        assert_eq!(send_call(build_copy("source", "copy")).await, expected);
+    }
+    client.delete_object(BUCKET, "source").await?;
+    assert_eq!(send_call(build_copy("source", "copy")).await, "InternalError");
+    client.verify_object(BUCKET, "copy", Content::new(1, KIB)).await?;
     Ok(())
 }
 
@@ -238,12 +320,16 @@ async fn copy_that_its_source_has_refused_is_not_applied_by_a_delayed_attempt() 
 async fn retry_with_the_number_of_the_first_attempt_undoes_no_later_write() -> Result<()> {
     let (_cluster, client) = start_small_cluster(&[]).await?;
     let [draft, master] = [1, 2].map(|seed| Content::new(seed, KIB));
-    for request in [build_put("object", draft), build_request(Method::DELETE, "object")] {
-        let request = request.with_header("user-agent", "aws-cli/2.36.47 CRTS3NativeClient/0.1.x");
-        client.send(&add_attempt(request.clone(), 1, SystemTime::now())).await?;
-        client.put_object(BUCKET, "object", master).await?;
-        client.send(&add_attempt(request, 1, SystemTime::now())).await?;
-        client.verify_object(BUCKET, "object", master).await?;
+    let crt_agent = "aws-cli/2.36.47 CRTS3NativeClient/0.1.x";
+    for (key, agent, expected) in [("a", crt_agent, "OK"), ("b", "proxy/1.0", "InternalError")] {
+        for request in [build_put(key, draft), build_request(Method::DELETE, key)] {
+            let request = request.with_header("user-agent", agent);
+            client.send(&add_attempt(request.clone(), 1, SystemTime::now())).await?;
+            client.put_object(BUCKET, key, master).await?;
+            let retry = add_attempt(request, 1, SystemTime::now() + Duration::from_secs(1));
+            assert_eq!(get_code(client.send(&retry).await), expected);
+            client.verify_object(BUCKET, key, master).await?;
+        }
     }
     Ok(())
 }

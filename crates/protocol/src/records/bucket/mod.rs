@@ -25,7 +25,7 @@ pub use self::settings::*;
 pub use self::signing_order::BucketSignature;
 pub use self::v2::{BucketCopy as BucketCopyV1, BucketRecord as BucketRecordV2};
 pub use self::versioning::*;
-use super::invocations::{Invocation, InvocationLog};
+use super::invocations::{Invocation, InvocationLog, StoredInvocation};
 use super::order::SigningOrder;
 use crate::error::StoreError;
 
@@ -58,7 +58,7 @@ impl BucketChange {
 struct PendingChange {
     change: BucketChange,
     /// `None` for a creation, and for [`BucketChange::Frozen`].
-    invocation: Option<Invocation>,
+    invocation: Option<StoredInvocation>,
 }
 
 /// Why a bucket refuses a change.
@@ -181,7 +181,8 @@ impl BucketRecord {
 
     /// Like [`Self::find_answer`], but only if the request may also be a new call with the same id.
     pub fn find_ambiguous_answer(&self, invocation: Invocation) -> Option<Result<(), BucketError>> {
-        self.invocations.find_ambiguous_age(invocation).and(self.find_answer(invocation))
+        let entry = self.invocations.iterate_matches(invocation).next()?;
+        entry.is_ambiguous.then_some(*entry.answer)
     }
 
     /// Returns whether `invocation` has an answer, or has begun the pending change.
@@ -267,7 +268,7 @@ impl BucketRecord {
         }
         match decision {
             Ok(change) => {
-                self.pending = Some(PendingChange { change, invocation: Some(invocation) })
+                self.pending = Some(PendingChange { change, invocation: Some(invocation.into()) })
             }
             Err(refusal) => self.invocations.add_entry(invocation, Err(refusal)),
         }

@@ -3,7 +3,7 @@
 use barrow_types::{ETag, VersionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Invocation, InvocationLog};
+use super::{Invocation, InvocationLog, LogMatch};
 use crate::records::key::{Deletion, KeyError, PublishedObject};
 
 /// All older answers are abridged, which leaves a third of their size.
@@ -86,6 +86,14 @@ impl KeyAnswer {
         })
     }
 
+    fn get_published_content(&self) -> Option<ContentDigest> {
+        match self {
+            Self::V2(LoggedAnswer::Applied(Effect::Published(object))) => Some(object.etag.into()),
+            Self::AlreadyPublished(content) => Some(*content),
+            _ => None,
+        }
+    }
+
     /// Drops the version id, and all that a repeated PutObject can compute from its body.
     fn abridge_answer(&mut self) {
         let Self::V2(LoggedAnswer::Applied(effect)) = self else { return };
@@ -99,8 +107,20 @@ impl KeyAnswer {
 }
 
 impl InvocationLog {
-    pub fn find_answer(&self, invocation: Invocation) -> Option<Answer> {
-        self.find_entry(invocation).map(KeyAnswer::to_answer)
+    /// Returns the newest answer that may be that of the call of `request`, and prefers one that has
+    /// published the same body.
+    pub fn find_answer(&self, request: Invocation) -> Option<LogMatch<Answer>> {
+        let has_other_body = |entry: &LogMatch<&KeyAnswer>| {
+            let contents = entry.answer.get_published_content().zip(request.body);
+            entry.is_ambiguous && contents.is_some_and(|(logged, body)| logged != body)
+        };
+        // A first attempt with another body is a new call. A later attempt with one may also be a
+        // retry that has read a changed file, so it keeps the match and is refused.
+        let is_first_attempt = request.attempt.is_some_and(|attempt| attempt.number == 1);
+        let LogMatch { answer, age, is_ambiguous } = (self.iterate_matches(request))
+            .find(|entry| !has_other_body(entry))
+            .or_else(|| self.iterate_matches(request).next().filter(|_| !is_first_attempt))?;
+        Some(LogMatch { answer: answer.to_answer(), age, is_ambiguous })
     }
 
     /// Records `answer` if it is final, and returns whether it is.

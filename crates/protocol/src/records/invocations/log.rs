@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::answers::KeyAnswer;
-use super::{Attempt, Invocation, InvocationId, v2};
+use super::{Attempt, IdReuse, Invocation, InvocationId, StoredInvocation, v2};
 
 /// Measured between signing times, so that the log needs no clock. Each of two valid signatures is
 /// within 15 minutes of the true time, which leaves an answer at least 15 minutes.
@@ -32,16 +32,14 @@ impl Caller {
         Self::Attempt { id_prefix: std::array::from_fn(|index| id.0[index]), attempt }
     }
 
-    fn is_same_call(&self, request: Invocation) -> bool {
-        let (has_same_id, logged) = match *self {
-            Self::Id(id) => (id == request.id, request.attempt.map(remove_number)),
-            Self::Attempt { id_prefix, attempt } => {
-                (request.id.0.starts_with(&id_prefix), Some(attempt))
+    fn may_share_call(&self, request: Invocation) -> bool {
+        match *self {
+            Self::Id(id) => id == request.id,
+            Self::Attempt { id_prefix, attempt: logged } => {
+                let fits = |attempt: Attempt| attempt.may_share_call(&logged, request.id_reuse);
+                request.id.0.starts_with(&id_prefix) && request.attempt.is_none_or(fits)
             }
-        };
-        let attempts = request.attempt.zip(logged);
-        has_same_id
-            && attempts.is_none_or(|(it, logged)| it.is_same_call(&logged, request.has_random_id))
+        }
     }
 
     fn get_attempt(&self) -> Option<&Attempt> {
@@ -52,6 +50,15 @@ impl Caller {
 /// Describes an unknown attempt that counts as signed together with `attempt`.
 fn remove_number(attempt: Attempt) -> Attempt {
     Attempt { number: 0, nonce: [0; 4], ..attempt }
+}
+
+/// A logged answer that may be that of a request's call.
+pub(in crate::records) struct LogMatch<A> {
+    pub answer: A,
+    /// How many entries follow it.
+    pub age: usize,
+    /// Whether the request may also be a new call that reuses the id.
+    pub is_ambiguous: bool,
 }
 
 /// Oldest first.
@@ -65,26 +72,33 @@ impl<A> Default for InvocationLog<A> {
 }
 
 impl<A> InvocationLog<A> {
-    pub fn find_entry(&self, invocation: Invocation) -> Option<&A> {
-        self.0.iter().rfind(|(caller, _)| caller.is_same_call(invocation)).map(|(_, answer)| answer)
+    /// Returns the entries that may belong to the call of `request`, newest first.
+    pub fn iterate_matches(&self, request: Invocation) -> impl Iterator<Item = LogMatch<&A>> {
+        let entries = self.0.iter().rev().enumerate();
+        let matches = entries.filter(move |(_, (caller, _))| caller.may_share_call(request));
+        matches.map(move |(age, (caller, answer))| {
+            let is_own_entry = caller.get_attempt() == request.attempt.as_ref();
+            LogMatch {
+                answer,
+                age,
+                is_ambiguous: request.id_reuse != IdReuse::Never && !is_own_entry,
+            }
+        })
     }
 
-    /// Returns how many entries follow that of `invocation`, if the request may also be a later call
-    /// that reuses the id.
-    pub fn find_ambiguous_age(&self, invocation: Invocation) -> Option<usize> {
-        let attempt = invocation.attempt.filter(|_| !invocation.has_random_id)?;
-        let mut callers = self.0.iter().rev().map(|(caller, _)| caller).enumerate();
-        let (age, caller) = callers.find(|(_, caller)| caller.is_same_call(invocation))?;
-        let logged = caller.get_attempt()?;
-        (attempt != *logged && attempt.signed_second >= logged.signed_second).then_some(age)
+    pub fn find_entry(&self, request: Invocation) -> Option<&A> {
+        self.iterate_matches(request).next().map(|entry| entry.answer)
     }
 
-    pub fn add_entry(&mut self, Invocation { id, attempt, .. }: Invocation, answer: A) {
+    pub fn add_entry(&mut self, invocation: impl Into<StoredInvocation>, answer: A) {
+        let StoredInvocation { id, attempt, .. } = invocation.into();
         if let Some(attempt) = attempt {
             self.remove_expired_entries(attempt);
         }
-        self.0.push_back((attempt.map_or(Caller::Id(id), |it| Caller::new(id, it)), answer));
-        let is_retry = |caller: &Caller| caller.get_attempt().is_some_and(|it| it.number > 1);
+        let caller = attempt.map_or(Caller::Id(id), |attempt| Caller::new(id, attempt));
+        self.0.push_back((caller, answer));
+        let is_retry =
+            |caller: &Caller| caller.get_attempt().is_some_and(|attempt| attempt.number > 1);
         let older_count = self.0.len().saturating_sub(MAX_ANSWER_COUNT);
         let index = self.0.iter().take(older_count).position(|(caller, _)| !is_retry(caller));
         if let Some(index) = index.or((older_count > MAX_OLDER_RETRY_COUNT).then_some(0)) {
@@ -102,7 +116,8 @@ impl<A> InvocationLog<A> {
     }
 
     pub fn from_v2<B>(log: v2::InvocationLog<B>, convert_answer: fn(B) -> A) -> Self {
-        Self(log.0.into_iter().map(|(id, it)| (Caller::Id(id), convert_answer(it))).collect())
+        let convert_entry = |(id, answer)| (Caller::Id(id), convert_answer(answer));
+        Self(log.0.into_iter().map(convert_entry).collect())
     }
 
     /// The lifetime of an entry without a signing time starts with `latest`.

@@ -3,10 +3,11 @@
 //! An SDK sends the same `amz-sdk-invocation-id` with every attempt of one call. Without this log,
 //! an attempt that a proxy has delayed would undo what the client did after the retry succeeded.
 //!
-//! Forked processes can draw equal ids. Unless the SDK is known to avoid that, an equal id does not
-//! prove that a request is a repeat: its attempt number and signing time must fit too. Where they
-//! fit a new call as well, the request is *ambiguous*. It gets the logged answer only if a new call
-//! would change nothing, and otherwise fails.
+//! Forked processes can draw equal ids. Unless the client is known to avoid that, a request with a
+//! logged id is *ambiguous*: it is either another attempt of that call, or a new call. Applying it
+//! could undo a later write, and repeating the answer could drop a new call. It therefore gets the
+//! logged answer only if a new call would get the same one and change nothing, and otherwise fails
+//! without effect.
 
 mod answers;
 mod log;
@@ -21,8 +22,8 @@ use sha2::{Digest, Sha256};
 
 pub use self::answers::{Answer, ContentDigest, Effect};
 pub(super) use self::answers::{KeyAnswer, LoggedAnswer};
-pub(super) use self::log::InvocationLog;
 pub use self::log::{ANSWER_LIFETIME, MAX_ANSWER_COUNT};
+pub(super) use self::log::{InvocationLog, LogMatch};
 
 /// Equal for all attempts of one call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,25 +36,56 @@ impl InvocationId {
     }
 }
 
+/// Whether two calls of a client can have the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum IdReuse {
+    /// It draws each id from the operating system, or its runtime cannot fork.
+    Never,
+    /// Forked processes draw the same ids, but a call signs each attempt number only once.
+    AfterFork,
+    /// Its ids may repeat, and its retries may have the number of the first attempt.
+    Unknown,
+}
+
 /// One request of an SDK's call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Invocation {
     pub id: InvocationId,
     /// If it is `None`, `id` alone identifies the call.
     pub attempt: Option<Attempt>,
-    /// Whether the SDK is known to draw other ids in each forked process.
-    pub has_random_id: bool,
+    pub id_reuse: IdReuse,
+    /// Of a PutObject, once its body has been read.
+    pub body: Option<ContentDigest>,
 }
 
 impl Invocation {
-    /// Returns an invocation without an [`Attempt`].
+    pub fn new(id: InvocationId, attempt: Attempt, id_reuse: IdReuse) -> Self {
+        Self { id, attempt: Some(attempt), id_reuse, body: None }
+    }
+
+    /// Returns an invocation without an [`Attempt`]. `identity` must be unique.
     pub fn from_identity(identity: &impl Serialize) -> Self {
-        Self { id: InvocationId::from_identity(identity), attempt: None, has_random_id: false }
+        let id = InvocationId::from_identity(identity);
+        Self { id, attempt: None, id_reuse: IdReuse::Never, body: None }
     }
 
     /// Makes requests that differ in `detail` different calls.
     pub fn with_detail(self, detail: &impl Serialize) -> Self {
         Self { id: InvocationId::from_identity(&(self.id, detail)), ..self }
+    }
+}
+
+/// What a bucket record stores of the [`Invocation`] that has begun its pending change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct StoredInvocation {
+    id: InvocationId,
+    attempt: Option<Attempt>,
+    has_random_id: bool,
+}
+
+impl From<Invocation> for StoredInvocation {
+    fn from(Invocation { id, attempt, id_reuse, .. }: Invocation) -> Self {
+        Self { id, attempt, has_random_id: id_reuse == IdReuse::Never }
     }
 }
 
@@ -74,22 +106,14 @@ impl Attempt {
         Self { number, signed_second: signed_at.0 / 1000, nonce }
     }
 
-    /// Returns whether this attempt belongs to the same call as `logged`, which has the same id.
-    fn is_same_call(&self, logged: &Self, has_random_id: bool) -> bool {
-        match (self.number, logged.number) {
-            _ if self == logged => true,
-            _ if logged.is_expired(self) => false,
-            // The CRT client repeats the number of the first attempt in its retries.
-            _ if has_random_id => true,
-            (0, _) => true,
-            (number, 0) => number > 1,
-            // A retry is not signed before its predecessor.
-            (number, other) if number > other => self.signed_second >= logged.signed_second,
-            // A delayed attempt, unless a new call can have begun in the second of the retry.
-            (number, other) if number < other => self.signed_second < logged.signed_second,
-            // A call sends each attempt once.
-            _ => false,
-        }
+    /// Returns whether this attempt can belong to the same call as `logged`, which has the same id.
+    fn may_share_call(&self, logged: &Self, id_reuse: IdReuse) -> bool {
+        // An HTTP library or a proxy can send one attempt twice, but cannot sign it again.
+        let is_signed_again = self.number != 0
+            && self.number == logged.number
+            && self.signed_second != logged.signed_second;
+        let is_forked_call = id_reuse == IdReuse::AfterFork && is_signed_again;
+        !is_forked_call && !logged.is_expired(self)
     }
 
     fn is_expired(&self, latest: &Self) -> bool {

@@ -4,7 +4,9 @@ use barrow_types::encoding::encode_value;
 use barrow_types::{ETag, Timestamp};
 
 use super::answers::FULL_ANSWER_COUNT;
-use super::{ANSWER_LIFETIME, Attempt, Effect, Invocation, InvocationLog, MAX_ANSWER_COUNT};
+use super::{
+    ANSWER_LIFETIME, Attempt, Effect, IdReuse, Invocation, InvocationLog, MAX_ANSWER_COUNT,
+};
 use crate::records::key::{KeyError, PublishedObject};
 
 const START_SECOND: u64 = 1_800_000_000;
@@ -15,31 +17,37 @@ fn create_request(id: usize, (number, second): (u32, u64), nonce: u32) -> Invoca
 }
 
 #[test]
-fn equal_id_is_a_repeat_only_if_attempt_number_and_signing_time_fit() {
-    for (logged, request, has_random_id, is_repeat) in [
-        ((1, 5), (2, 5), false, true),
-        ((1, 5), (3, 60), false, true),
-        ((1, 600), (2, 5), true, true),
-        ((2, 5), (1, 4), false, true),
-        ((2, 5), (1, 5), true, true),
-        ((0, 5), (0, 9), false, true),
+fn equal_id_is_a_new_call_only_if_a_forking_sdk_has_signed_its_number_again() {
+    let expired_second = 6 + ANSWER_LIFETIME.as_secs();
+    for (logged, request, expected_for_forking_sdk, expected_for_others) in [
         ((1, 5), (1, 5), true, true),
-        ((1, 5), (1, 9), true, true),
+        ((2, 5), (2, 5), true, true),
+        ((1, 5), (2, 5), true, true),
+        ((1, 5), (3, 60), true, true),
+        ((1, 600), (2, 5), true, true),
+        ((2, 5), (1, 4), true, true),
+        ((2, 5), (1, 5), true, true),
         ((2, 5), (1, 6), true, true),
-        ((1, 5), (1, 5), false, false),
-        ((1, 5), (1, 6), false, false),
-        ((1, 5), (2, 4), false, false),
-        ((2, 5), (2, 5), false, false),
-        ((2, 5), (1, 5), false, false),
-        ((2, 5), (1, 6), false, false),
-        ((0, 5), (1, 5), false, false),
-        ((1, 5), (2, 6 + ANSWER_LIFETIME.as_secs()), false, false),
+        ((0, 5), (0, 9), true, true),
+        ((1, 5), (1, 6), false, true),
+        ((1, 5), (1, 4), false, true),
+        ((1, 5), (2, expired_second), false, false),
     ] {
         let mut log = InvocationLog::default();
         log.add_entry(create_request(0, logged, 1), ());
-        assert!(log.find_entry(create_request(0, logged, 1)).is_some());
-        let entry = log.find_entry(Invocation { has_random_id, ..create_request(0, request, 2) });
-        assert_eq!(entry.is_some(), is_repeat, "{request:?} after {logged:?}");
+        for (id_reuse, is_match) in [
+            (IdReuse::AfterFork, expected_for_forking_sdk),
+            (IdReuse::Never, expected_for_others),
+            (IdReuse::Unknown, expected_for_others),
+        ] {
+            let find_ambiguity = |attempt, nonce| {
+                let request = Invocation { id_reuse, ..create_request(0, attempt, nonce) };
+                log.iterate_matches(request).next().map(|entry| entry.is_ambiguous)
+            };
+            assert_eq!(find_ambiguity(logged, 1), Some(false));
+            let expected = is_match.then_some(id_reuse != IdReuse::Never);
+            assert_eq!(find_ambiguity(request, 2), expected, "{id_reuse:?} {request:?} {logged:?}");
+        }
     }
 }
 
@@ -68,10 +76,11 @@ fn log_of_a_hot_key_is_bounded_and_keeps_the_answers_to_retries() {
     assert!(encode_value(&log).len() < 28 << 10);
 
     let abridged = Some(Err(KeyError::AlreadyPublished(etag.into())));
-    let find_answer = |age| log.find_answer(create_request(last_id - age, (2, 3), 1));
+    let get_answer = |request| log.find_answer(request).map(|entry| entry.answer);
+    let find_answer = |age| get_answer(create_request(last_id - age, (2, 3), 1));
     assert_eq!(find_answer(FULL_ANSWER_COUNT - 1), Some(answer));
     assert_eq!(find_answer(1000), abridged);
-    assert_eq!(log.find_answer(create_request(0, (1, 0), 1)), abridged);
+    assert_eq!(get_answer(create_request(0, (1, 0), 1)), abridged);
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! is newer. A replacement is later than its predecessors, but never in the future, because s5cmd
 //! and mc skip such objects. Two versions can therefore share a second, which is the resolution of
 //! an HTTP date. [`KeyRecord::get_previous_date`] tells a reader that such a date is ambiguous.
+//! No download can be resumed by an ambiguous date, so the gateway delays the publication of a large
+//! object until the second after [`KeyRecord::get_latest_date`] has begun.
 
 use barrow_types::Timestamp;
 
@@ -17,6 +19,11 @@ impl KeyRecord {
     /// Returns the latest date of the versions that have been current before the current one.
     pub fn get_previous_date(&self) -> Option<Timestamp> {
         self.removed_modified
+    }
+
+    /// Returns the latest date of all versions that have been current.
+    pub fn get_latest_date(&self) -> Option<Timestamp> {
+        self.current.map(|label| label.modified).max(self.removed_modified)
     }
 
     /// Returns whether a version with `date` may share its second with another.
@@ -36,7 +43,7 @@ impl KeyRecord {
         let now = policy.now;
         let dates = [self.current.map(|label| label.modified), self.removed_modified];
         let dates = dates.into_iter().flatten();
-        self.removed_modified = dates.clone().max();
+        self.removed_modified = self.get_latest_date();
         let previous = dates.filter(|date| date.0.saturating_sub(now.0) < CLOCK_TOLERANCE_MS).max();
         let date = compute_date(initiated.map_or(now, |start| start.min(now)), previous, now);
         if initiated.is_some() && previous.map(get_second) == Some(get_second(date)) {

@@ -9,6 +9,7 @@
 //! Each method is one compare-and-swap on the register. A method that returns an error leaves the
 //! object and the uploads unchanged.
 
+mod answers;
 mod change_log;
 mod completions;
 mod dates;
@@ -52,7 +53,7 @@ pub use self::v2::KeyRecord as KeyRecordV2;
 pub use self::v3::KeyRecord as KeyRecordV3;
 pub use self::versions::AttributeChange;
 use super::conditions::WriteConditions;
-use super::invocations::{Answer, ContentDigest, Effect, Invocation, InvocationLog};
+use super::invocations::{ContentDigest, InvocationLog};
 use super::version::{VersionLabel, WritePolicy};
 use crate::error::StoreError;
 
@@ -213,60 +214,6 @@ impl KeyRecord {
 
     pub fn find_upload_by_nonce(&self, nonce: u64) -> Option<&Upload> {
         self.uploads.iter().find(|upload| upload.id.nonce == nonce)
-    }
-
-    /// Returns the answer that `invocation` got, if the log retains it.
-    ///
-    /// A request that may also be a new call gets that answer only while the key is unchanged.
-    /// Afterwards, neither repeating the answer nor applying the request is safe.
-    pub fn find_answer(&self, invocation: Option<Invocation>) -> Option<Answer> {
-        let answer = self.invocations.find_answer(invocation?)?;
-        let age = self.invocations.find_ambiguous_age(invocation?);
-        let is_outdated =
-            age.zip(self.extension.current_answer_count).is_some_and(|(age, count)| age >= count);
-        if is_outdated {
-            return Some(Err(KeyError::OutcomeForgotten));
-        }
-        Some(answer)
-    }
-
-    /// Applies `change` and remembers its answer, even a refusal, unless `invocation` has one.
-    pub fn apply_once(
-        &mut self,
-        invocation: Option<Invocation>,
-        change: impl FnOnce(&mut Self) -> Answer,
-    ) -> Answer {
-        self.apply_and_record(invocation, false, change)
-    }
-
-    /// Like [`Self::apply_once`]. With `is_unconditional`, a repeatable answer may not be remembered.
-    pub fn apply_and_record(
-        &mut self,
-        invocation: Option<Invocation>,
-        is_unconditional: bool,
-        change: impl FnOnce(&mut Self) -> Answer,
-    ) -> Answer {
-        if let Some(answer) = self.find_answer(invocation) {
-            mark_rare_branch!("a repeated invocation gets its logged answer");
-            return answer;
-        }
-        let answer = change(self);
-        let is_repeatable = is_unconditional && self.is_repeatable(&answer);
-        if let Some(invocation) = invocation
-            && (self.invocations.has_spare_capacity() || !is_repeatable)
-            && self.invocations.record_answer(invocation, &answer)
-            && let Some(count) = &mut self.extension.current_answer_count
-        {
-            *count = count.saturating_add(1);
-        }
-        answer
-    }
-
-    /// Returns whether `answer` reports the deletion of a version by its unique id. Repeating that
-    /// changes nothing, so one DeleteObjects need not displace the answers of 1,000 other calls.
-    fn is_repeatable(&self, answer: &Answer) -> bool {
-        let Ok(Effect::Deleted(Deletion { version: Some(id), .. })) = *answer else { return false };
-        id != VersionId::Null && self.current.is_none_or(|label| label.get_unique_id() != id)
     }
 
     /// Like [`Self::find_retention`], but keeps all files that this record cannot decide about.
