@@ -51,3 +51,23 @@ at the next chunk. Only a copy that has read everything still publishes.
 A listing could be filtered to the permitted prefixes, or refused unless its `prefix` lies within one.
 Filtering makes `sync` see an incomplete bucket without an error, so Barrow refuses, as S3 does with a
 condition on `s3:prefix`.
+
+## The bytes that were sent
+
+In a studio's trial of 0.4.0, a download that was aborted after 1 KiB and a complete one had identical lines, because the line was written with the headers.
+
+| Where to count | Why not, or why |
+|---|---|
+| The chunks that hyper takes from the body | It takes them ahead of the socket, so an aborted download could count as complete |
+| The bytes that TCP has had acknowledged | They include TLS records and headers, and a proxy acknowledges for its client anyway |
+| **The chunks that hyper has taken, minus what its last write left over** | Chosen. A test half-closes a connection in the middle of 64 MiB, and receives exactly the logged number of bytes |
+
+With that, `curl | head -c 1024` of 200 MiB on loopback logged 2,633,948 bytes, which is what the socket buffers had accepted.
+
+Moving the line to the end would let a crash erase every trace of an hour's download. A second line for every GET would double the log of small
+reads, so only downloads of over 1 MiB have one at their start.
+
+## Keys that no request changes
+
+A reload compares the old keys with the new ones. A file can also change while its node is stopped, and the node stores nothing
+to compare with, so a start lists every key. A fingerprint shows a changed secret. It is keyed with the cluster secret, because the log has more readers than the secrets.

@@ -208,6 +208,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} must restart to apply its configuration file"
           runbook: docs/runbook.md#upgrade-or-restart
+      - alert: BarrowQuotaNearlyUsed
+        expr: max(barrow_quota_max_used_ratio) >= 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A bucket uses {{ $value | humanizePercentage }} of its quota; `barrow admin usage` names it"
+          runbook: docs/quotas.md
       - alert: BarrowClockDiffers
         expr: barrow_clock_offset_seconds != 0
         for: 5m

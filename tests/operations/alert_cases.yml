@@ -125,3 +125,15 @@ tests:
           - { labels: '{alertname="BarrowBackgroundWorkFailing"}', value: 1 }
           - { labels: '{alertname="BarrowUploadsDegraded"}', value: 1 }
           - { labels: '{alertname="BarrowWrongShards"}', value: 1 }
+
+  - name: a quota raises an alert at 90%
+    interval: 1m
+    input_series:
+      - { series: barrow_quota_max_used_ratio, values: 0.89x30 0.9x30 }
+    promql_expr_test:
+      - expr: ALERTS{alertname="BarrowQuotaNearlyUsed"}
+        eval_time: 25m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="BarrowQuotaNearlyUsed", alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -96,9 +96,20 @@ def test_secret_is_rotated_and_failed_pushes_are_reported(site):
         site.run_commands("BARROW_CONFIG=absent.toml push_haproxy")
 
 
+def test_created_key_is_listed_and_survives_a_rotation(site):
+    output = site.run_section("security.md#create-a-key")
+    secret = re.search(r"secret: +(\S+)", output)[1]
+    assert output.count(secret) == 1
+    assert re.search(r"vendor +active .* masters/show-a/\*=read,list,write", output)
+    site.run_section("security.md#rotate-the-cluster-secret")
+    vendor = site.create_client(("vendor", secret))
+    vendor.put_object(Bucket="masters", Key="show-a/cut", Body=b"content")
+    assert read_object(vendor, "masters", "show-a/cut") == b"content"
+
+
 def test_leaked_key_is_revoked_and_its_requests_are_found(site):
     site.prepare_edit(site.read_config() + read_blocks("security.md#access-keys", "toml")[0])
-    site.run_section("security.md#add-or-change-a-key")
+    site.run_section("security.md#add-or-change-a-key-in-the-file")
     site.wait_until_healthy()
     site.create_client().create_bucket(Bucket="scratch-1")
     leaked = site.create_client(("render", site.read_secret("render")))

@@ -1,9 +1,11 @@
 //! The paths under `/_barrow/`: health, metrics and the admin [`calls`].
 
+mod access_keys;
 pub mod calls;
 mod confirm_clock;
 mod key_proofs;
 mod listing;
+mod quotas;
 pub mod retirement;
 mod revoke_key;
 mod secret_digests;
@@ -28,9 +30,11 @@ use http::request::Parts;
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::watch;
 
+pub use crate::access_keys::{CreateKey, EncryptKeys, KeyDescription, ListKeys, NewKey};
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
 pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
+pub use crate::quotas::{MeasurePrefix, SetQuota};
 use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
@@ -67,6 +71,8 @@ impl AdminHandler for AdminApi {
             Some(
                 InspectKey::NAME
                 | VerifyObject::NAME
+                | ListKeys::NAME
+                | MeasurePrefix::NAME
                 | ListKeysAtRisk::NAME
                 | ListAvailable::NAME
                 | GetSecretDigests::NAME,
@@ -196,12 +202,35 @@ impl AdminApi {
             ConfirmClock::NAME => encode_reply::<ConfirmClock>(
                 decode_call::<ConfirmClock>(body)?.execute(&self.node.cluster).await?,
             ),
+            CreateKey::NAME => {
+                encode_reply::<CreateKey>(self.create_key(decode_call(body)?, signer_id).await?)
+            }
+            ListKeys::NAME => encode_reply::<ListKeys>(self.list_keys().await?),
+            EncryptKeys::NAME => {
+                encode_reply::<EncryptKeys>(self.node.gateway.confirm_key_encryption().await?)
+            }
+            SetQuota::NAME => encode_reply::<SetQuota>(self.set_quota(decode_call(body)?).await?),
+            MeasurePrefix::NAME => {
+                encode_reply::<MeasurePrefix>(self.measure_prefix(decode_call(body)?).await?)
+            }
             RevokeKey::NAME => {
                 let call: RevokeKey = decode_call(body)?;
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
             }
             _ => Box::pin(retirement::route_call(self, name, body)).await,
         }
+    }
+
+    /// Fails during an upgrade, and names a node that has not finished it.
+    async fn require_feature(&self, feature: Feature) -> Result<()> {
+        let cluster = &self.node.cluster;
+        if cluster.versions.has_feature(feature) {
+            return Ok(());
+        }
+        cluster.raise_version_on_all_nodes().await.map_err(|error| {
+            let message = format!("this command needs the current release on every node: {error}");
+            ErrorCode::ServiceUnavailable.with_message(message)
+        })
     }
 
     fn get_node_report(&self) -> NodeReport {

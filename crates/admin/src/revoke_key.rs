@@ -24,7 +24,8 @@ impl RevokeKey {
         let Self { key_id, allows_unknown_key } = self;
         if !(allows_unknown_key
             || node.gateway.check_known_revocations(&key_id).is_err()
-            || node.administration.is_key_configured(&key_id).await)
+            || node.administration.is_key_configured(&key_id).await
+            || node.gateway.has_created_key(&key_id).await?)
         {
             return Err(ErrorCode::InvalidArgument.with_message(format!(
                 "No reachable node has the access key {key_id:?}. To revoke a key that was \

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::error::{InvalidValue, UniqueValues, check_identifier};
 use crate::secret::{Secret, SecretSource};
 
-/// What an access key may do in a bucket. No right implies another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, strum::Display)]
+/// What an access key may do in a bucket. No right implies another. Created keys store the index of
+/// each variant, so add new ones at the end.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Right {
@@ -128,6 +131,13 @@ pub fn describe_bucket_rights(buckets: &BucketRights) -> impl Iterator<Item = St
     buckets.iter().map(|(pattern, rights)| {
         format!("{pattern}={}", Vec::from_iter(rights.iter().map(Right::to_string)).join(","))
     })
+}
+
+/// Applies the rules of the configuration file to a key that `barrow admin create-key` defines.
+pub fn validate_created_key(id: &str, buckets: &BucketRights) -> Result<(), String> {
+    let check_entry = |(pattern, rights): (&String, _)| check_pattern("--allow", pattern, rights);
+    let result = check_identifier("ID", id).and_then(|()| buckets.iter().try_for_each(check_entry));
+    result.map_err(|error| error.to_string())
 }
 
 pub(crate) fn validate_access_keys(keys: &[AccessKeyConfig]) -> Result<(), InvalidValue> {

@@ -39,7 +39,7 @@ pub use read::*;
 pub use repair::*;
 pub use s3::*;
 pub use scrub::*;
-pub use secret::{ClusterSecrets, Secret};
+pub use secret::{CREATED_SECRET_PREFIX, ClusterSecrets, Secret};
 pub use storage::*;
 pub use text::read_text_file;
 pub use tls::*;

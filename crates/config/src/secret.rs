@@ -9,6 +9,9 @@ use crate::error::InvalidValue;
 use crate::read_text_file;
 
 const MIN_SECRET_LENGTH: usize = 16;
+/// Starts the secret of every created key, so that a node can keep one out of its logs without
+/// knowing the key.
+pub const CREATED_SECRET_PREFIX: &str = "barrow-sk-";
 
 /// A string that `Debug` does not print.
 #[derive(Clone, PartialEq, Eq)]

@@ -60,13 +60,13 @@ impl ClusterRecord for RevocationRecord {
 }
 
 impl Gateway {
-    /// Fails if this node has learned that `key_id` is revoked. Success is reliable only after
-    /// [`Self::refresh_revocations`].
+    /// Fails if this node has learned that `key_id` is revoked, or if the key has expired. Success
+    /// is reliable only after [`Self::refresh_revocations`].
     pub fn check_known_revocations(&self, key_id: &str) -> Result<(), StoreError> {
         if self.revocations.list.lock().0.key_ids.contains(key_id) {
             return Err(StoreError::RevokedKey { key_id: key_id.to_owned() });
         }
-        Ok(())
+        self.check_key_expiry(key_id)
     }
 
     /// Fails if `key_id` is suspended. A suspension ends, so either result is reliable only after

@@ -14,6 +14,8 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
+use crate::created_keys::CreatedKeys;
+use crate::quotas::QuotaReports;
 use crate::request_watch::QuorumContacts;
 
 const MAX_KNOWN_BUCKETS: usize = 4096;
@@ -48,12 +50,14 @@ pub struct Gateway {
     pub cluster: Arc<Cluster>,
     pub environment: Environment,
     pub known_buckets: KnownBuckets,
+    pub created_keys: CreatedKeys,
     /// The sets that are known to have committed their own activation.
     pub(crate) confirmed_sets: Mutex<BTreeSet<SetId>>,
     pub(crate) owners: OwnerCache,
     pub(crate) quorum_contacts: QuorumContacts,
     /// Kept current by the S3 server.
     pub load: Mutex<GatewayLoad>,
+    pub quotas: QuotaReports,
     pub running_puts: RunningPuts,
     pub revocations: KnownRevocations,
 }
@@ -64,10 +68,12 @@ impl Gateway {
             environment: cluster.environment.clone(),
             cluster,
             known_buckets: KnownBuckets::default(),
+            created_keys: CreatedKeys::default(),
             confirmed_sets: Mutex::default(),
             owners: OwnerCache::default(),
             quorum_contacts: QuorumContacts::default(),
             load: Mutex::default(),
+            quotas: QuotaReports::default(),
             running_puts: RunningPuts::default(),
             revocations: KnownRevocations::default(),
         }

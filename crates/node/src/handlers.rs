@@ -6,7 +6,7 @@ use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
-    GetGatewayLoad, IsPutRunning, ScanIndexes, SetFaultErrno, StartRepair,
+    GetGatewayLoad, IsPutRunning, ReportQuotaUsage, ScanIndexes, SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::encoding::encode_value;
@@ -24,6 +24,12 @@ impl NodeHandler<GetConfigSummary> for Node {
 impl NodeHandler<GetGatewayLoad> for Node {
     async fn handle_call(self: &Arc<Self>, _: GetGatewayLoad) -> GatewayLoad {
         *self.gateway.load.lock()
+    }
+}
+
+impl NodeHandler<ReportQuotaUsage> for Node {
+    async fn handle_call(self: &Arc<Self>, report: ReportQuotaUsage) {
+        self.gateway.quotas.record_report(report);
     }
 }
 

@@ -20,6 +20,7 @@ pub fn create_service(node: Arc<Node>) -> Arc<dyn Service> {
 pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<GetConfigSummary>();
     router.add_node_call::<GetGatewayLoad>();
+    router.add_node_call::<ReportQuotaUsage>();
     router.add_node_call::<ChangeFaults>();
     router.add_node_call::<SetFaultErrno>();
     router.add_disk_call::<Replica, ReadFormatState>();

@@ -37,6 +37,8 @@ impl Node {
         environment.spawn_task(self.retirements_file.clone().run_updates());
         environment.spawn_task(self.gateway.clone().run_record_replicator());
         environment.spawn_task(self.gateway.clone().run_key_returns());
+        environment.spawn_task(self.gateway.clone().export_quota_gauges());
+        environment.spawn_task(self.gateway.clone().run_key_encryption());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
         environment.spawn_task(survey_peer_clocks(self.clone()));
         environment.spawn_task(store_counted_times(self.clone()));

@@ -118,6 +118,15 @@ pub enum StoreError {
         "some parts have too few readable shards; retry, or upload the parts {numbers:?} again"
     )]
     UnreadableParts { numbers: Vec<PartNumber> },
+    /// Only the gateway of a request creates it.
+    #[error("the access key {key_id} has expired")]
+    ExpiredKey { key_id: String },
+    /// Only the gateway of a request creates it.
+    #[error("the clocks of this node cannot tell whether the access key {key_id} has expired")]
+    UnknownKeyExpiry { key_id: String },
+    /// Only the gateway of a request creates it.
+    #[error("the access key {key_id} is encrypted with a cluster secret that is no longer in use")]
+    UndecryptableKey { key_id: String },
 }
 
 impl StoreError {

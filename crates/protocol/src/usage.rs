@@ -5,18 +5,44 @@ use std::ops::AddAssign;
 
 use barrow_consensus::IndexEntry;
 use barrow_disk::registers::{GroupTotals, IndexTotals};
+use barrow_types::encoding::decode_value;
 use serde::{Deserialize, Serialize};
 
-use crate::records::{ALL_OBJECTS_SCOPE, ObjectSummary, decode_summary, find_overridden_key};
+use crate::records::{
+    ALL_OBJECTS_SCOPE, ObjectSummary, QUOTA_SCOPE, decode_summary, find_overridden_key,
+};
 
-/// By bucket name. A bucket without objects is absent.
+/// By bucket name. A bucket without objects, parts and a quota is absent.
 pub type BucketUsages = BTreeMap<String, Usage>;
 
-/// Sizes count the bytes of objects, not of shards. Delete markers and open uploads do not count.
+/// Sizes count the bytes of objects, not of shards. Delete markers do not count.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Usage {
     pub current: ObjectTotals,
     pub noncurrent: ObjectTotals,
+    /// The open multipart uploads that have parts.
+    pub uploads: ObjectTotals,
+    pub quota_bytes: Option<u64>,
+}
+
+/// How much of its quota a bucket uses, in one set or in all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaUsage {
+    pub quota_bytes: u64,
+    pub used_bytes: u64,
+}
+
+impl QuotaUsage {
+    /// A quota of 0 is always exceeded.
+    pub fn is_exceeded(self) -> bool {
+        self.used_bytes >= self.quota_bytes
+    }
+
+    /// Is at least 1 if the quota is exceeded.
+    pub fn compute_used_ratio(self) -> f64 {
+        if self.quota_bytes == 0 { 1.0 } else { self.used_bytes as f64 / self.quota_bytes as f64 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -27,7 +53,11 @@ pub struct ObjectTotals {
 
 /// Groups the objects by bucket, and by whether they are current: a group is the start of their index
 /// keys, up to the `/` or `?`. Unflushed updates do not count, and an unknown format adds no bytes.
+/// A quota is a group by itself, so that a report finds it without a scan.
 pub fn classify_entry(IndexEntry { key, summary }: &IndexEntry) -> Option<(&[u8], u64)> {
+    if key.starts_with(QUOTA_SCOPE.as_bytes()) {
+        return Some((key, decode_value("quota index entry", summary).ok()?));
+    }
     if !key.starts_with(ALL_OBJECTS_SCOPE.as_bytes()) || find_overridden_key(key).is_some() {
         return None;
     }
@@ -39,6 +69,11 @@ pub fn classify_entry(IndexEntry { key, summary }: &IndexEntry) -> Option<(&[u8]
 pub fn compute_bucket_usages(totals: IndexTotals) -> BucketUsages {
     let mut buckets = BucketUsages::new();
     for (mut group, GroupTotals { entry_count, size }) in totals {
+        if let Some(bucket) = group.strip_prefix(QUOTA_SCOPE.as_bytes()) {
+            let bucket = String::from_utf8_lossy(bucket).into_owned();
+            buckets.entry(bucket).or_default().quota_bytes = Some(size);
+            continue;
+        }
         let is_current = group.pop() == Some(b'/');
         let bucket = String::from_utf8_lossy(&group[ALL_OBJECTS_SCOPE.len()..]);
         let usage = buckets.entry(bucket.into_owned()).or_default();
@@ -48,9 +83,24 @@ pub fn compute_bucket_usages(totals: IndexTotals) -> BucketUsages {
     buckets
 }
 
+impl ObjectTotals {
+    pub fn add_object(&mut self, bytes: u64) {
+        *self += Self { object_count: 1, bytes };
+    }
+}
+
 impl Usage {
     pub fn get_object_count(&self) -> u64 {
         self.current.object_count + self.noncurrent.object_count
+    }
+
+    /// Returns the bytes that count toward a quota.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.current.bytes + self.noncurrent.bytes + self.uploads.bytes
+    }
+
+    pub fn get_quota_usage(&self) -> Option<QuotaUsage> {
+        Some(QuotaUsage { quota_bytes: self.quota_bytes?, used_bytes: self.get_total_bytes() })
     }
 
     /// Returns each total with its value of the metric label `versions`.
@@ -70,5 +120,8 @@ impl AddAssign for Usage {
     fn add_assign(&mut self, other: Self) {
         self.current += other.current;
         self.noncurrent += other.noncurrent;
+        self.uploads += other.uploads;
+        // Every set has the same quota, except while it changes.
+        self.quota_bytes = self.quota_bytes.max(other.quota_bytes);
     }
 }

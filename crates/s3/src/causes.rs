@@ -33,6 +33,10 @@ impl From<StoreError> for S3Error {
             StoreError::StorageFull { .. } => InsufficientStorage,
             StoreError::DiskUnreachable { .. } => ServiceUnavailable,
             StoreError::RevokedKey { .. } | StoreError::SuspendedKey { .. } => InvalidAccessKeyId,
+            StoreError::ExpiredKey { .. } | StoreError::UndecryptableKey { .. } => {
+                InvalidAccessKeyId
+            }
+            StoreError::UnknownKeyExpiry { .. } => ServiceUnavailable,
             StoreError::Body => IncompleteBody,
             StoreError::NoSuchBucket => NoSuchBucket,
             StoreError::BucketNotEmpty => BucketNotEmpty,

@@ -62,6 +62,7 @@ pub enum ErrorCode {
     ObjectLockConfigurationNotFoundError,
     OwnershipControlsNotFoundError,
     PreconditionFailed,
+    QuotaExceeded,
     ReplicationConfigurationNotFoundError,
     RequestHeaderSectionTooLarge,
     RequestTimeTooSkewed,
@@ -133,6 +134,7 @@ impl S3Error {
             | AccessForbidden
             | InvalidAccessKeyId
             | InvalidChunkSizeError
+            | QuotaExceeded
             | RequestTimeTooSkewed
             | SignatureDoesNotMatch => StatusCode::FORBIDDEN,
             NoSuchBucket

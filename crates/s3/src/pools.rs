@@ -25,6 +25,8 @@ pub(crate) struct Pools {
     pub monitoring: Pool,
     /// Reads of CORS rules, which need no signature either.
     pub cors: Pool,
+    /// Reads of the access keys that this node does not know, which precede the check of a signature.
+    pub key_lookups: Pool,
     pub documents: Arc<UnsentDocuments>,
 }
 
@@ -42,6 +44,7 @@ impl Pools {
             admin: create_pool("admin", 64, 256),
             monitoring: create_pool("monitoring", 64, 256),
             cors: create_pool("cors", 64, 1024),
+            key_lookups: create_pool("key", 64, 1024),
             documents: UnsentDocuments::new(),
         }
     }

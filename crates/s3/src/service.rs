@@ -20,7 +20,7 @@ use tracing::{Instrument, Span, debug, info, info_span, warn};
 use crate::admin_handler::AdminAccess;
 use crate::audit::{AuditLevel, AuditRecord};
 use crate::authentication::{
-    Authentication, authenticate_by_clocks, authenticate_request, find_claimed_key_id,
+    Authentication, authenticate_by_clocks, authenticate_request, find_claimed_key_id, find_key_id,
 };
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error, shorten_text};
@@ -155,14 +155,21 @@ impl Service {
 
         let query = Query::parse(head.uri.query().unwrap_or_default())?;
         exchange.audit.lock_fields().set_query(&query);
+        let claimed_key = match find_key_id(&head, &query) {
+            // Admin calls must work without a quorum, and no created key may make one.
+            Some(key_id) if is_admin_call => Ok(self.find_known_key(key_id)),
+            Some(key_id) => self.look_up_key(key_id, requester, exchange.arrival).await,
+            None => Ok(None),
+        };
         let cluster = &self.gateway.cluster;
         if !cluster.peer_clocks.has_readings() {
             cluster.peer_clocks.survey_set(&cluster.get_local_set()).await;
         }
-        let authentication =
+        let authentication = claimed_key.and_then(|claimed_key| {
             authenticate_by_clocks(&cluster.peer_clocks, &mut head, &query, |head, now| {
-                authenticate_request(head, &query, &target, &self.access_keys.borrow(), now)
-            });
+                authenticate_request(head, &query, &target, claimed_key.as_ref(), now)
+            })
+        });
         if !is_admin_call && let Ok(operation) = identify_operation(&head, &query, &target) {
             exchange.audit.lock_fields().set_operation(operation);
         }

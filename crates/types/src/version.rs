@@ -28,6 +28,10 @@ pub struct Feature {
 impl Feature {
     /// A bucket's record stores the order of its requests, instead of the record of its empty key.
     pub const BUCKET_SIGNING_ORDER: Self = Self { first_version: 5 };
+    /// A bucket may have a quota, whose usage its sets report to every node.
+    pub const QUOTAS: Self = Self { first_version: 5 };
+    /// Access keys may be cluster records.
+    pub const CREATED_KEYS: Self = Self { first_version: 5 };
     /// A record or part may have [optional fields](crate::optional_fields).
     pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
     /// No node merges old records into live keys, and only admin keys can use the export bucket.

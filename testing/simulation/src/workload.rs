@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::client::{Payload, Reply, is_retryable};
 use crate::model::contents::Contents;
 use crate::model::{Bucket, Calendar, Interval, Key, to_ticks};
+use crate::operations::created_keys::CreatedKey;
 use crate::world::{Drive, World};
 
 /// The shards of a body of this size are large enough for group commit.
@@ -28,6 +29,7 @@ pub struct Workload<'a> {
     pub copied_md5s: RefCell<BTreeSet<Md5Digest>>,
     /// The access keys whose revocation has been acknowledged.
     pub revoked_keys: RefCell<Vec<String>>,
+    pub created_keys: RefCell<Vec<CreatedKey>>,
     /// If it is not 0, all further bodies have this size.
     pub fixed_payload_size: Cell<usize>,
     last_tick: Cell<Tick>,
@@ -65,9 +67,16 @@ impl<'a> Workload<'a> {
     }
 
     pub fn new(world: &'a World, keys: Vec<Key>) -> Self {
-        let (contents, copied_md5s, revoked_keys, fixed_payload_size, last_tick) =
-            Default::default();
-        Self { world, keys, contents, copied_md5s, revoked_keys, fixed_payload_size, last_tick }
+        Self {
+            world,
+            keys,
+            contents: Contents::default(),
+            copied_md5s: RefCell::default(),
+            revoked_keys: RefCell::default(),
+            created_keys: RefCell::default(),
+            fixed_payload_size: Cell::default(),
+            last_tick: Cell::default(),
+        }
     }
 
     pub fn list_buckets(&self) -> impl Iterator<Item = &Bucket> {

@@ -39,7 +39,8 @@ pub async fn revoke_key(arguments: RevokeKeyArguments) -> Result<()> {
         .call_cluster(&call)
         .await
         .with_context(|| format!("cannot revoke {}", call.key_id))?;
-    println!("The key {} is revoked on every node. Remove it from the configuration.", call.key_id);
+    let next_step = if is_in_file { " Remove it from the configuration." } else { "" };
+    println!("The key {} is revoked on every node.{next_step}", call.key_id);
     Ok(())
 }
 

@@ -3,12 +3,14 @@
 mod access;
 mod client;
 mod dashboard;
+mod keys;
 mod listing;
 mod maintenance;
 mod objects;
 mod output;
 mod probe;
 mod problems;
+mod quota;
 mod retirement;
 mod risks;
 mod salvage;
@@ -63,8 +65,10 @@ pub enum AdminCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
-    /// Show the bytes and objects of each bucket, the largest first. Exits 2 if a set is missing
+    /// Show the bytes, objects and quota of each bucket, or the bytes under a prefix. Exits 2 if a set is missing
     Usage(usage::UsageArguments),
+    /// Refuse new objects and uploads in a bucket while it has this many bytes
+    SetQuota(quota::SetQuotaArguments),
     /// List buckets or keys from the sets that answer. Exits 2 if a set is missing
     List(listing::ListArguments),
     /// List the multipart uploads in progress, oldest first
@@ -83,6 +87,10 @@ pub enum AdminCommand {
     Repair(maintenance::MaintenanceArguments),
     /// Read and check every shard of the cluster or of one disk now. Scrub also runs by itself
     Scrub(maintenance::ScrubArguments),
+    /// Create an access key that works on every node at once, and print its secret
+    CreateKey(keys::CreateKeyArguments),
+    /// Show every access key with its state, rights and expiry
+    ListKeys(ReportArguments),
     /// Revoke an access key permanently, also on nodes that are down
     RevokeKey(access::RevokeKeyArguments),
     /// Let retention and expiry follow the wall clocks again, after an outage or a correction of all clocks
@@ -149,11 +157,14 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
             print_report(&uploads, report.json, objects::write_uploads)?;
         }
         AdminCommand::Usage(arguments) => return usage::print_usage(arguments).await,
+        AdminCommand::SetQuota(arguments) => quota::set_quota(arguments).await?,
         AdminCommand::List(arguments) => return listing::print_listing(arguments).await,
         AdminCommand::AtRisk(arguments) => return risks::print_keys_at_risk(arguments).await,
         AdminCommand::DeleteLost(arguments) => return risks::delete_lost_objects(arguments).await,
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
+        AdminCommand::CreateKey(arguments) => keys::create_key(arguments).await?,
+        AdminCommand::ListKeys(report) => keys::print_keys(report).await?,
         AdminCommand::RevokeKey(arguments) => access::revoke_key(arguments).await?,
         AdminCommand::ConfirmClock { time, config } => {
             let call = ConfirmClock { time: Timestamp::from_system_time(time) };

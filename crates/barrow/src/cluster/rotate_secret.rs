@@ -2,8 +2,8 @@
 //! node has both secrets.
 
 use anyhow::{Context, Result, ensure};
-use barrow_admin::GetSecretDigests;
 use barrow_admin::calls::{GetLayout, GetNodeReport};
+use barrow_admin::{EncryptKeys, GetSecretDigests};
 use barrow_config::{ClusterSecrets, Config};
 use clap::Args;
 use futures::future::join_all;
@@ -36,6 +36,8 @@ pub async fn run_rotation(arguments: RotationArguments) -> Result<()> {
     let next_step = if arguments.finish {
         secrets = secrets.next.context("no rotation has begun; run it without --finish")?.into();
         check_nodes(&config, &secrets, arguments.skip_unreachable).await?;
+        let encryption = AdminClient::new(&config)?.call_cluster(&EncryptKeys).await;
+        encryption.context("the created access keys still need the old secret")?;
         "has only the new secret. Copy it to each node and reload the node."
     } else {
         secrets.next.get_or_insert_with(generate_secret);

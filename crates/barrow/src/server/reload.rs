@@ -181,7 +181,11 @@ impl Reloader {
         }
         let s3_tls = self.config.get_s3_tls().and(tls.as_ref());
         self.s3_tls.send_replace(s3_tls.map(|identity| identity.server_config.clone()));
+        let configured_ids = Vec::from_iter(access_keys.iter().map(|key| key.id.clone()));
         self.access_keys.send_replace(access_keys);
+        let created_keys = &self.node.gateway.created_keys;
+        created_keys.remove_overridden_keys(&configured_ids);
+        created_keys.set_cluster_secrets(secrets.clone());
         self.transport.set_credentials(&secrets, self.config.get_rpc_tls().and(tls));
         // Last, so that status shows only what is in effect.
         *self.node.config_summary.lock() = summary;

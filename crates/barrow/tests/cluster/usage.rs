@@ -32,16 +32,34 @@ async fn usage_counts_current_and_noncurrent_versions_of_all_sets() -> Result<()
         BUCKET: {
             "current": {"object_count": 1, "bytes": 4 * MIB},
             "noncurrent": {"object_count": 3, "bytes": 3 * MIB + 5},
+            "uploads": {"object_count": 1, "bytes": MIB},
+            "quota_bytes": null,
         },
         "scratch": {
             "current": {"object_count": 31, "bytes": 310},
             "noncurrent": {"object_count": 0, "bytes": 0},
+            "uploads": {"object_count": 0, "bytes": 0},
+            "quota_bytes": null,
         },
     });
     wait_for_status(&cluster, "status has the usage", |it| it["buckets"] == expected).await?;
-    let line = "masters: 4.2 MB in 1 objects, and 3.1 MB in 3 noncurrent versions\n";
+    let line = "masters: 4.2 MB in 1 objects, and 3.1 MB in 3 noncurrent versions, and 1.0 MB in 1 open uploads\n";
     wait_for_output(&cluster, "admin status", 0, line).await?;
     wait_for_output(&cluster, "admin usage", 0, &format!("{line}scratch: 310 B in 31")).await?;
+    for (path, exit_code, expected) in [
+        ("masters", 0, line),
+        (
+            "masters/rep",
+            0,
+            "masters/rep: 4.2 MB in 1 objects, and 3.1 MB in 2 noncurrent versions\n",
+        ),
+        ("masters/del", 0, "masters/del: 0 B in 0 objects, and 5 B in 1 noncurrent versions\n"),
+        ("masters/open", 0, "masters/open: 0 B in 0 objects, and 1.0 MB in 1 open uploads\n"),
+        ("s3://scratch/a?b/1", 0, "scratch/a?b/1: 110 B in 11 objects\n"),
+        ("absent", 2, "the bucket does not exist"),
+    ] {
+        wait_for_output(&cluster, &format!("admin usage {path}"), exit_code, expected).await?;
+    }
     let series = r#"barrow_bucket_bytes{bucket="scratch",versions="current"} 310"#;
     wait_for_output(&cluster, "admin usage --prometheus", 0, series).await?;
 
@@ -83,6 +101,8 @@ async fn reports_do_not_read_an_index_that_exceeds_the_cache() -> Result<()> {
     let get_read_bytes = async || {
         anyhow::Ok(cluster.get_metrics().await?.sum_values("barrow_register_read_bytes_total"))
     };
+    let (_, output) = run_command(cluster, "admin usage masters/0").await?;
+    assert!(output.contains(&format!("in {OBJECT_COUNT} objects")), "{output}");
     // The checks of the last writes may still be reading.
     wait_until("the reports read under half of one disk's keys", || async {
         let previous_bytes = get_read_bytes().await?;

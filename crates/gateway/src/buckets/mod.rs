@@ -6,6 +6,7 @@
 mod changes;
 mod creation;
 mod deletion;
+mod quota;
 mod reads;
 pub(crate) mod signing_order;
 

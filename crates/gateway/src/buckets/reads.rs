@@ -66,6 +66,12 @@ impl Gateway {
         Ok(record.get_bucket().ok_or(StoreError::NoSuchBucket)?.settings.clone())
     }
 
+    /// Returns the quota that the last successful change has set, or a later one. It is `None` for a
+    /// bucket that does not exist.
+    pub(crate) async fn get_bucket_quota(&self, name: &str) -> Result<Option<u64>, StoreError> {
+        Ok(self.read_bucket(name, ANY_SET).await?.get_quota_bytes())
+    }
+
     /// Like [`Self::get_key_bucket`], but cancels a pending deletion. A writer must call this after
     /// it has committed `Completing` and before it publishes in that epoch.
     pub async fn confirm_bucket(&self, key: &LocatedKey) -> Result<BucketInfo, StoreError> {

@@ -24,7 +24,9 @@ use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketRecord, ExpansionRecord, RegisterRecord, RevocationRecord};
+use barrow_protocol::records::{
+    AccessKeyRecord, BucketRecord, ExpansionRecord, RegisterRecord, RevocationRecord,
+};
 use barrow_types::{RegisterId, Retirements};
 
 pub use self::disks::RecordDisk;
@@ -39,6 +41,7 @@ const KINDS: &[&dyn RecordKind] = &[
     &PhantomData::<Retirements>,
     &PhantomData::<RevocationRecord>,
     &PhantomData::<BucketRecord>,
+    &PhantomData::<AccessKeyRecord>,
 ];
 
 trait RecordKind: JoinableKind + ReplicatedKind {}

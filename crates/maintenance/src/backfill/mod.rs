@@ -44,6 +44,7 @@ async fn run_polls(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker("backfill-poll");
     let backfill = replica.workers.register_worker(BACKFILL_WORKER);
     let inventory = replica.workers.register_worker(INVENTORY_WORKER);
+    let quota_worker = replica.workers.register_worker("quota-reports");
     loop {
         sleep(POLL_INTERVAL).await;
         if !replica.is_serving() || !replica.set.is_coordinator(replica.member, &backfill).await {
@@ -51,12 +52,14 @@ async fn run_polls(replica: &MaintainedReplica) {
             worker.record_success();
             backfill.record_success();
             inventory.record_success();
+            quota_worker.record_success();
             continue;
         }
         let interval = replica.config.repair.inventory_interval;
         state.tracker.lock().schedule_audits(interval, AUDITS_PER_POLL);
         if worker.track_run(replica.refresh_uploads(MemberSet::ALL, None)).await.is_some() {
             state.round_requested.notify_one();
+            quota_worker.track_run(replica.report_quota_usage()).await;
         }
     }
 }

@@ -10,6 +10,7 @@ mod progress;
 pub(crate) mod risks;
 mod stop_impact;
 pub(crate) mod uploads;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,6 +86,7 @@ impl MaintainedReplica {
             (status.health, status.has_pending_checks) = (status.health.max(least), true);
         }
         status.uploads = summarize_uploads(uploads);
+        self.add_upload_usage(&mut status.buckets);
         let is_listed = is_complete && awaited.len() <= MAX_AWAITED_UPLOADS.get();
         Ok(SetSummary {
             status,

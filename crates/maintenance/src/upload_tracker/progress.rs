@@ -68,6 +68,15 @@ impl PartTotals {
 }
 
 impl Tracker {
+    /// Returns the key and the bytes of each open upload that has parts.
+    pub(crate) fn list_upload_sizes(&self) -> impl Iterator<Item = (&ObjectKey, u64)> {
+        let entries =
+            self.entries.values().filter(|entry| !entry.has_ended && !entry.parts.is_empty());
+        entries.filter_map(|entry| {
+            Some((entry.key.as_deref()?, entry.parts.iter().map(|part| part.size).sum()))
+        })
+    }
+
     pub(crate) fn measure_uploads(
         &self,
         live: MemberSet,

@@ -17,10 +17,11 @@ use barrow_protocol::envelope::{
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
-    BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2, CLOCK_REGISTER,
-    ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields, KeyRecord, KeyRecordV2,
-    KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER,
-    RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord, encode_record,
+    AccessKeyRecord, BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2,
+    CLOCK_REGISTER, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields,
+    KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER,
+    REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord,
+    encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
@@ -137,6 +138,7 @@ fn formats_match_the_golden_file() {
     digests.add_file::<ShardFooter>();
     digests.add_file::<UndecodableRecord>();
 
+    digests.add_register::<AccessKeyRecord>();
     digests.add_register::<BucketCopy>();
     digests.add_register::<BucketRecord>();
     digests.add_earlier_register::<BucketCopyV1>();
@@ -159,6 +161,7 @@ fn formats_match_the_golden_file() {
     digests.add_optional_fields::<ManifestFields>("manifest");
     digests.add_optional_fields::<PartFields>("part");
 
+    digests.add_register_id("access key", |id: &String| AccessKeyRecord::get_register_id(id));
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));
     digests.add_register_id("bucket copy", |name: &String| BucketCopy::get_register_id(name));
     digests.add_register_id("clock", |()| CLOCK_REGISTER);

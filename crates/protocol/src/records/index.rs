@@ -2,8 +2,10 @@
 //!
 //! | Index key | Summary |
 //! |---|---|
+//! | `a` access key id | None. `create-key` has created that key |
 //! | `b` bucket | [`BucketSummary`] |
 //! | `c` home set `/` bucket `/` key | None. The set owns or may adopt a key of that other set |
+//! | `q` bucket | The bucket's quota in bytes |
 //! | `r` bucket | [`BucketSummary`] of the set's copy |
 //! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
@@ -12,7 +14,7 @@
 //! Disks may still have keys that start with `d` or `e`, which releases up to 0.4.0 wrote.
 
 use barrow_consensus::IndexEntry;
-use barrow_types::encoding::Versioned;
+use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ETag, ObjectInfo, ObjectKey, SetId, Timestamp, UploadId,
 };
@@ -30,6 +32,7 @@ use super::version::VersionLabel;
 pub const BUCKET_SCOPE: &str = "b";
 pub const BUCKET_COPY_SCOPE: &str = "r";
 pub const CHANGED_BUCKET_SCOPE: &str = "s";
+pub const QUOTA_SCOPE: &str = "q";
 pub const ALL_OBJECTS_SCOPE: &str = "o";
 pub const ALL_UPLOADS_SCOPE: &str = "u";
 
@@ -128,7 +131,12 @@ fn list_bucket_entries(scope: &str, record: &BucketRecord) -> Vec<IndexEntry> {
     let buckets = record.get_bucket().into_iter().map(BucketSummary::from);
     let entries = buckets.map(|bucket| create_entry(scope.to_owned() + &bucket.name, &bucket));
     let changed_key = record.get_changed_name().map(|name| format!("{CHANGED_BUCKET_SCOPE}{name}"));
+    let quota = record.get_bucket().zip(record.get_quota_bytes()).map(|(bucket, quota_bytes)| {
+        let key = format!("{QUOTA_SCOPE}{}", bucket.name).into();
+        IndexEntry { key, summary: encode_value(&quota_bytes) }
+    });
     entries
+        .chain(quota)
         .chain(changed_key.map(|key| IndexEntry { key: key.into(), summary: Bytes::new() }))
         .collect()
 }

@@ -1,6 +1,7 @@
 //! The values of the registers. Each is a state machine without I/O that decides all races on its
 //! key or bucket.
 
+mod access_key;
 mod bucket;
 mod clock;
 mod conditions;
@@ -23,6 +24,7 @@ mod summary;
 mod tests;
 mod version;
 
+pub use access_key::*;
 pub use bucket::*;
 pub use clock::*;
 pub use conditions::*;

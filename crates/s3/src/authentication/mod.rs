@@ -1,12 +1,13 @@
 //! Finds the access key that signed a request.
 
 mod clocks;
+mod lookup;
 mod v2;
 mod v4;
 
 use std::time::SystemTime;
 
-use barrow_config::AccessKey;
+use barrow_config::{AccessKey, CREATED_SECRET_PREFIX};
 use barrow_signature::ALGORITHM;
 use barrow_types::ObjectKey;
 use http::request::Parts;
@@ -25,19 +26,20 @@ pub(crate) struct Authentication {
 }
 
 /// Verifies everything but the body, adds the headers in the query to `head`, and normalizes them.
+/// `claimed_key` is the key with the id from [`find_key_id`], if that exists.
 pub(crate) fn authenticate_request(
     head: &mut Parts,
     query: &Query,
     target: &ObjectKey,
-    access_keys: &[AccessKey],
+    claimed_key: Option<&AccessKey>,
     now: SystemTime,
 ) -> Result<Authentication> {
     // Version 2 signs those parameters as headers, and version 4 as part of the query.
     let authentication = if query.contains("AWSAccessKeyId") {
         copy_query_to_headers(query, false, &mut head.headers)?;
-        v2::verify_presigned_url(head, query, target, access_keys, now)?
+        v2::verify_presigned_url(head, query, target, claimed_key, now)?
     } else {
-        let authentication = v4::verify_request(head, query, access_keys, now)?;
+        let authentication = v4::verify_request(head, query, claimed_key, now)?;
         copy_query_to_headers(query, true, &mut head.headers)?;
         authentication
     };
@@ -45,7 +47,13 @@ pub(crate) fn authenticate_request(
     Ok(authentication)
 }
 
-/// Returns the key id that a request states, unless its client has sent a secret in its place.
+/// Returns the unverified key id that a request states.
+pub(crate) fn find_key_id<'a>(head: &'a Parts, query: &'a Query) -> Option<&'a str> {
+    let credential = v4::find_credential(&head.headers, query);
+    query.get_value("AWSAccessKeyId").or(credential.and_then(|text| text.split('/').next()))
+}
+
+/// Like [`find_key_id`], but returns `None` if the client has sent a secret instead of an id.
 pub(crate) fn find_claimed_key_id<'a>(
     head: &'a Parts,
     query: &'a Query,
@@ -53,18 +61,16 @@ pub(crate) fn find_claimed_key_id<'a>(
 ) -> Option<&'a str> {
     // Comparing digests keeps the time independent of a common prefix.
     let compute_digest = |text: &str| text.split('/').next().map(Sha1::digest);
-    let credential =
-        query.get_value("AWSAccessKeyId").or(v4::find_credential(&head.headers, query))?;
+    let credential = find_key_id(head, query)?;
     let digest = compute_digest(credential);
-    let is_secret =
-        access_keys.iter().any(|key| compute_digest(key.secret.expose_value()) == digest);
+    let is_secret = credential.contains(CREATED_SECRET_PREFIX)
+        || access_keys.iter().any(|key| compute_digest(key.secret.expose_value()) == digest);
     credential.split('/').next().filter(|_| !is_secret)
 }
 
-fn find_access_key<'a>(access_keys: &'a [AccessKey], id: &str) -> Result<&'a AccessKey> {
-    access_keys
-        .iter()
-        .find(|key| key.id == id)
+fn require_access_key<'a>(claimed_key: Option<&'a AccessKey>, id: &str) -> Result<&'a AccessKey> {
+    claimed_key
+        .filter(|key| key.id == id)
         .ok_or_else(|| ErrorCode::InvalidAccessKeyId.with_message("The access key does not exist."))
 }
 

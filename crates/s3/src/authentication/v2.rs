@@ -13,7 +13,7 @@ use http::request::Parts;
 use sha1::Sha1;
 
 use super::v4::{MAX_CLOCK_SKEW, MAX_PRESIGNED_LIFETIME};
-use super::{Authentication, create_algorithm_error, find_access_key};
+use super::{Authentication, create_algorithm_error, require_access_key};
 use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
@@ -29,7 +29,7 @@ pub(super) fn verify_presigned_url(
     head: &Parts,
     query: &Query,
     target: &ObjectKey,
-    access_keys: &[AccessKey],
+    claimed_key: Option<&AccessKey>,
     now: SystemTime,
 ) -> Result<Authentication> {
     // The arguments of a listing would not be signed.
@@ -42,7 +42,7 @@ pub(super) fn verify_presigned_url(
         return Err(ErrorCode::InvalidArgument.with_message(message));
     }
     let get_field = |name| query.get_value(name).unwrap_or_default();
-    let access_key = find_access_key(access_keys, get_field("AWSAccessKeyId"))?;
+    let access_key = require_access_key(claimed_key, get_field("AWSAccessKeyId"))?;
     let now_seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let expiry_seconds: u64 = get_field("Expires").parse().unwrap_or(0);
     let Some(remaining_seconds) = expiry_seconds.checked_sub(now_seconds) else {
@@ -125,7 +125,7 @@ mod tests {
             .header("x-amz-date", "20300101T000000Z");
         let (head, ()) = request.body(()).unwrap().into_parts();
         let (query, target) = (Query::parse("AWSAccessKeyId=a").unwrap(), ObjectKey::new("b", "k"));
-        let result = verify_presigned_url(&head, &query, &target, &[], SystemTime::now());
+        let result = verify_presigned_url(&head, &query, &target, None, SystemTime::now());
         assert!(result.is_err_and(|error| error.code == ErrorCode::InvalidArgument));
     }
 

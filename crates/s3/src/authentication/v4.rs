@@ -11,7 +11,7 @@ use barrow_signature::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName};
 
-use super::{Authentication, create_algorithm_error, find_access_key};
+use super::{Authentication, create_algorithm_error, require_access_key};
 use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
@@ -38,7 +38,7 @@ struct Claim<'a> {
 pub(super) fn verify_request(
     head: &Parts,
     query: &Query,
-    access_keys: &[AccessKey],
+    claimed_key: Option<&AccessKey>,
     now: SystemTime,
 ) -> Result<Authentication> {
     let claim = parse_claim(&head.headers, query, now)?;
@@ -50,7 +50,7 @@ pub(super) fn verify_request(
         ))
     };
     let (key_id, scope) = claim.credential.split_once('/').ok_or_else(create_scope_error)?;
-    let access_key = find_access_key(access_keys, key_id)?;
+    let access_key = require_access_key(claimed_key, key_id)?;
     // Any region is accepted, so that a client needs no setting besides the endpoint and its key.
     let region = scope.split('/').nth(1).unwrap_or_default();
     let signer = Signer::new(access_key.secret.expose_value(), region, claim.time);

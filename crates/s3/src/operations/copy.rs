@@ -141,6 +141,7 @@ async fn copy_source(
     let algorithm = parse_algorithm_header(headers, ALGORITHM_HEADER)?;
     let replaces_headers = parse_directive(request, "x-amz-metadata-directive")?;
     let replaces_tags = parse_directive(request, "x-amz-tagging-directive")?;
+    request.check_quota(compute_invocation(request, None)).await?;
 
     let source = find_source(request, &source_key, source_id).await?;
     // The copy of a named version to its own key restores that version.

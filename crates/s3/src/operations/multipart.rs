@@ -28,6 +28,7 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     let (gateway, key) = (request.get_gateway(), &request.target);
     let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let checksum = parse_upload_checksum(&request.head.headers)?;
+    request.check_quota(None).await?;
     let deadline = request.get_outage_deadline(request.arrival);
     // Complete enforces the overwrite right. This check only fails the upload earlier.
     let has_object = || async {

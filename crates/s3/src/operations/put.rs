@@ -62,6 +62,7 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
     let attributes = parse_attributes(&request.head.headers, parse_lock_headers(request).await?)?;
     let guard = WriteGuard::from_request(request)?;
     let mut body = payload.prepare_upload(request)?;
+    request.check_quota(compute_invocation(request, None)).await?;
     let result = store_object(request, attributes, &guard, None, &mut body).await;
     let object = result.map_err(|error| guard.explain_error(body.explain_error(error)))?;
 

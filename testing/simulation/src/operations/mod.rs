@@ -6,6 +6,7 @@
 pub mod attributes;
 pub mod buckets;
 pub mod cold_starts;
+pub mod created_keys;
 pub mod delete;
 pub mod expiry;
 pub mod get;
@@ -16,6 +17,7 @@ mod null_versions;
 pub mod outages;
 mod preemption;
 pub mod put;
+mod quotas;
 mod resumed_requests;
 pub mod revocation;
 pub mod risks;
@@ -124,12 +126,22 @@ const OPERATIONS: &[Group] = &[
         operations: list_operations![
             2 ANY settings::change_bucket_tags,
             1 ANY settings::read_settings,
+            1 ANY quotas::set_quota,
             8 DELETABLE buckets::recreate_bucket,
             2 DELETABLE buckets::delete_bucket_in_use,
             1 ANY revocation::revoke_key,
             2 ANY cold_starts::restart_gateway,
             2 ANY revocation::authenticate_request,
             1 ANY upload::complete_with_revoked_key,
+        ],
+    },
+    Group {
+        favoured_faults: &["clocks", "processes", "state_loss"],
+        operations: list_operations![
+            2 ANY created_keys::create_key,
+            2 ANY created_keys::use_created_keys,
+            2 ANY created_keys::rotate_cluster_secret,
+            2 ANY put::put_object,
         ],
     },
     Group {

@@ -17,6 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use barrow_config::{ClusterSecrets, Secret};
 use barrow_disk::DiskState;
 use barrow_node::{Node, create_service};
 use barrow_placement::{AddedNode, Expansion};
@@ -76,6 +77,8 @@ pub struct World {
     /// In milliseconds, for each node whose clock has ever been wrong.
     clock_offsets: RefCell<BTreeMap<NodeId, i64>>,
     pub has_had_slow_clock: Cell<bool>,
+    /// What every node has loaded. Only created access keys depend on it.
+    pub cluster_secrets: RefCell<ClusterSecrets>,
 }
 
 impl World {
@@ -108,6 +111,7 @@ impl World {
             task_panic: CancellationToken::new(),
             clock_offsets: RefCell::default(),
             has_had_slow_clock: Cell::default(),
+            cluster_secrets: RefCell::new(Secret::new("first cluster secret").into()),
             parameters,
             random,
         };
@@ -196,6 +200,13 @@ impl World {
         self.get_endpoint(node).process.set_clock_offset(offset_ms);
     }
 
+    pub fn set_cluster_secrets(&self, secrets: ClusterSecrets) {
+        for &node in self.list_installed_nodes() {
+            self.get_endpoint(node).node.gateway.created_keys.set_cluster_secrets(secrets.clone());
+        }
+        self.cluster_secrets.replace(secrets);
+    }
+
     pub fn correct_clocks(&self) {
         let nodes: Vec<_> = self.clock_offsets.borrow().keys().copied().collect();
         nodes.into_iter().for_each(|node| self.set_wrong_clock(node, 0));
@@ -232,6 +243,7 @@ impl World {
         };
         let state_volume = self.system_drives[node.0 as usize].mount_volume(process.clone());
         let started = Node::new(options, volumes, state_volume);
+        started.gateway.created_keys.set_cluster_secrets(self.cluster_secrets.borrow().clone());
         let endpoint = Endpoint {
             admission: Arc::new(CheckedAdmission::new(
                 self.parameters.admission_limits,

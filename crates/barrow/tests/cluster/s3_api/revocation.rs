@@ -45,12 +45,13 @@ pub fn create_key_client(cluster: &Cluster, index: usize) -> Result<Client> {
     })?)
 }
 
-/// Returns a GET of `object` from node 0 that is presigned with [`KEY_ID`].
-fn presign_request() -> Result<String> {
-    let (path, now) = (format!("/{BUCKET}/object"), SystemTime::now() - Duration::from_secs(1));
-    let signer = Signer::new(SECRET, "us-east-1", now);
+/// Returns a presigned GET of `object_key` from node 0.
+pub fn presign_request(key_id: &str, secret: &str, object_key: &str) -> Result<String> {
+    let (path, now) =
+        (format!("/{BUCKET}/{object_key}"), SystemTime::now() - Duration::from_secs(1));
+    let signer = Signer::new(secret, "us-east-1", now);
     let query = format!(
-        "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={KEY_ID}%2F{}&X-Amz-Date={}\
+        "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={key_id}%2F{}&X-Amz-Date={}\
          &X-Amz-Expires=3600&X-Amz-SignedHeaders=host",
         signer.get_scope().replace('/', "%2F"),
         format_timestamp(now)
@@ -105,7 +106,7 @@ async fn revocation_holds_on_nodes_that_were_down_paused_or_cut_off() -> Result<
     for client in &clients {
         client.get_object(BUCKET, "object").await?;
     }
-    let url = presign_request()?;
+    let url = presign_request(KEY_ID, SECRET, "object")?;
     RawConnection::open(&cluster, &url).await?.expect_response("200 OK").await?;
 
     cluster.pause_node(0);

@@ -81,6 +81,11 @@ impl RawConnection {
         Ok(response)
     }
 
+    /// Reads until the server closes the connection.
+    pub async fn count_remaining_bytes(&mut self) -> Result<u64> {
+        Ok(timeout(IO_TIMEOUT, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await??)
+    }
+
     pub async fn expect_response(&mut self, expected_text: &str) -> Result<String> {
         let response = self.read_response().await?;
         anyhow::ensure!(response.contains(expected_text), "no {expected_text:?} in {response:?}");

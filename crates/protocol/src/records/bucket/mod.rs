@@ -123,6 +123,8 @@ barrow_types::optional_fields! {
     pub struct BucketFields {
         /// It outlives the bucket. `None` until the first ordered change in cluster version 5.
         20 => signing_order: Option<SigningOrder>,
+        /// It ends with its bucket.
+        60 => quota_bytes: Option<u64>,
     }
 }
 
@@ -156,6 +158,10 @@ impl BucketRecord {
             bucket.settings.adopt_safer_values(pending);
         }
         Some(bucket)
+    }
+
+    pub fn get_quota_bytes(&self) -> Option<u64> {
+        self.optional.quota_bytes
     }
 
     pub fn get_home_generation(&self) -> SetGeneration {
@@ -275,6 +281,15 @@ impl BucketRecord {
         (self.revision, self.changed_name) = (revision + 1, Some(name.to_owned()));
     }
 
+    /// Has no effect unless the record is still at `revision`, which every set must have had. A quota
+    /// protects no data, so its change needs no pending state.
+    pub fn change_quota(&mut self, revision: BucketRevision, quota_bytes: Option<u64>) {
+        if self.revision == revision && self.pending.is_none() && self.bucket.is_some() {
+            self.revision += 1;
+            self.optional.quota_bytes = quota_bytes;
+        }
+    }
+
     /// Takes the step after `revision`, which every set must have had as its value.
     pub fn advance_change(&mut self, revision: BucketRevision) {
         let Some(pending) = self.pending.as_mut().filter(|_| self.revision == revision) else {
@@ -290,6 +305,7 @@ impl BucketRecord {
                 bucket.settings.clone_from(settings)
             }
             (_, bucket) => {
+                self.optional.quota_bytes = None;
                 let first = self.deleted_generations.as_ref().map(|it| *it.start());
                 let last = bucket.take().map(|it| it.generation);
                 self.deleted_generations = last.map(|last| first.unwrap_or(last)..=last);
