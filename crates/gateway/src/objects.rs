@@ -3,10 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use barrow_hashing::{Crc64, combine_crc64s};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{Answer, Invocation, KeyError, KeyRecord, PublishedObject, Version};
 use barrow_set_client::{ObjectStream, PartCheck};
-use barrow_types::{Manifest, ObjectData, ObjectInfo, ObjectKey, Timestamp, VersionId};
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, Manifest, ObjectData, ObjectInfo, ObjectKey, Timestamp, VersionId,
+};
 use futures::future::RemoteHandle;
 
 use crate::located_key::LocatedKey;
@@ -117,6 +120,22 @@ impl OpenObject {
     /// Like [`Self::read_range`], but computes no MD5 while the part's shards agree.
     pub async fn download_range(&self, range: Range<u64>) -> Result<ObjectStream, StoreError> {
         self.key.set.read_object(self.key.register, &self.info, range, PartCheck::CrcOnly).await
+    }
+
+    /// Returns the CRC64NVME of an object whose client has chosen another checksum. It reads no shard.
+    pub async fn derive_additional_crc64(&self) -> Result<Option<Checksum>, StoreError> {
+        let algorithm = self.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm);
+        if matches!(algorithm, None | Some(ChecksumAlgorithm::Crc64Nvme)) {
+            return Ok(None);
+        }
+        if let ObjectData::Inline(content) = &self.info.data {
+            return Ok(Some(Crc64::from_bytes(content).into()));
+        }
+        match self.load_manifest().await {
+            // HeadObject still shows a lost object.
+            Err(StoreError::ObjectLost { .. }) => Ok(None),
+            result => Ok(result?.and_then(|manifest| combine_crc64s(&manifest.parts))),
+        }
     }
 
     /// Returns `None` for an object that is stored in its register.

@@ -1,9 +1,11 @@
 //! PutObject: an upload of one part that the client never sees.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use barrow_admission::Permit;
 use barrow_consensus::StartVector;
+use barrow_hashing::combine_crc64s;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::IsPutRunning;
 use barrow_protocol::records::{
@@ -140,7 +142,7 @@ impl Put {
             content.extend_from_slice(&chunk);
         }
         let VerifiedDigests { md5, checksum, crc64 } = body.finish().await?;
-        let summary = self.summarize_body(md5, checksum);
+        let summary = self.summarize_body(md5, checksum.or(Some(crc64.into())));
         let Some((id, epoch)) = self.begin_upload().await? else {
             return self.confirm_repeat(&summary).await;
         };
@@ -162,7 +164,8 @@ impl Put {
     ) -> Result<PublishedObject, StoreError> {
         let Some((upload_id, epoch)) = self.begin_upload().await? else {
             while body.read_chunk().await?.is_some() {}
-            let VerifiedDigests { md5, checksum, .. } = body.finish().await?;
+            let VerifiedDigests { md5, checksum, crc64 } = body.finish().await?;
+            let checksum = checksum.or(Some(crc64.into()));
             return self.confirm_repeat(&self.summarize_body(md5, checksum)).await;
         };
         let (upload, transfer_start) = (self.key.get_upload_ref(upload_id), Instant::now());
@@ -171,7 +174,8 @@ impl Put {
             watch.record_transfer(transfer_start.elapsed());
         }
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
-        let summary = self.summarize_body(part.info.md5, part.info.checksum.clone());
+        let checksum = part.info.checksum.clone().or_else(|| combine_crc64s(from_ref(&part.info)));
+        let summary = self.summarize_body(part.info.md5, checksum);
 
         let manifest = Manifest::new(key.name.clone(), upload_id, vec![part.info]);
         let mut manifest =

@@ -38,7 +38,7 @@ pub struct BodyHasher {
     options: HashOptions,
     blocks: BlockQueue<'static>,
     splitter: BlockSplitter,
-    /// `None` also for a SHA-256 checksum, which `blocks` computes.
+    /// `None` also for the checksums that `blocks` and `crc64` provide.
     checksum: Option<ChecksumHasher>,
     /// Of the chunks as they arrived.
     crc64: Crc64,
@@ -53,11 +53,14 @@ impl BodyHasher {
         let has_sha256_checksum = options.checksum == Some(ChecksumAlgorithm::Sha256);
         let needs_sha256 = options.sha256 || has_sha256_checksum;
         let state = if needs_sha256 { HashState::MD5_AND_SHA256 } else { HashState::MD5 };
+        let needs_own_hasher = |algorithm: &_| {
+            !matches!(algorithm, ChecksumAlgorithm::Sha256 | ChecksumAlgorithm::Crc64Nvme)
+        };
         Self {
             options,
             blocks: batcher.create_queue(state),
             splitter: BlockSplitter::default(),
-            checksum: options.checksum.filter(|_| !has_sha256_checksum).map(ChecksumHasher::new),
+            checksum: options.checksum.filter(needs_own_hasher).map(ChecksumHasher::new),
             crc64: Crc64::default(),
         }
     }
@@ -79,9 +82,13 @@ impl BodyHasher {
         let (md5, sha256) = self.splitter.finish(state);
         let crc64 = crc64.append_bytes(self.splitter.get_tail());
         let md5 = md5.expect("every body is hashed with MD5");
-        let checksum = self.checksum.map(ChecksumHasher::finish).or_else(|| {
-            Some(Checksum { algorithm: self.options.checksum?, digest: sha256?.to_vec() })
-        });
+        let checksum = match self.options.checksum {
+            Some(ChecksumAlgorithm::Crc64Nvme) => Some(crc64.into()),
+            Some(algorithm @ ChecksumAlgorithm::Sha256) => {
+                sha256.map(|digest| Checksum { algorithm, digest: digest.to_vec() })
+            }
+            _ => self.checksum.map(ChecksumHasher::finish),
+        };
         let sha256 = sha256.filter(|_| self.options.sha256);
         (crc64 == self.crc64).then_some(BodyDigests { md5, sha256, checksum, crc64 })
     }
@@ -98,9 +105,10 @@ mod tests {
 
     async fn check_body(batcher: &'static Batcher, length: usize) {
         let mut random = fastrand::Rng::with_seed(length as u64);
-        let algorithms = [None, Some(ChecksumAlgorithm::Crc32), Some(ChecksumAlgorithm::Sha256)];
-        let options =
-            HashOptions { sha256: random.bool(), checksum: algorithms[random.usize(..3)] };
+        let algorithms =
+            [ChecksumAlgorithm::Crc32, ChecksumAlgorithm::Crc64Nvme, ChecksumAlgorithm::Sha256];
+        let checksum = algorithms.get(random.usize(..=algorithms.len())).copied();
+        let options = HashOptions { sha256: random.bool(), checksum };
         // Odd lengths use MD5 alone, so that a test can select the kernels without SHA-256.
         let options = if length % 2 == 1 { HashOptions::default() } else { options };
         let mut body = vec![0; length];

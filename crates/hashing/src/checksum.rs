@@ -6,6 +6,7 @@ use md5::{Digest, Md5};
 use sha1::Sha1;
 use sha2::Sha256;
 
+use crate::Crc64;
 use crate::crc_polynomial::CrcPolynomial;
 
 pub struct ChecksumHasher {
@@ -91,6 +92,22 @@ pub fn combine_checksums(
             });
             Some(encode_crc(algorithm, crc))
         }
+    }
+}
+
+/// Returns the CRC64NVME of the concatenated `parts` without reading them. Returns `None` if one was
+/// stored before parts had a CRC of their own.
+pub fn combine_crc64s(parts: &[PartInfo]) -> Option<Checksum> {
+    let append_part = |crc, part: &PartInfo| {
+        let part_crc = part.optional.decode_fields().ok()?.crc64?;
+        Some(CrcPolynomial::CRC64_NVME.combine_crcs(crc, part_crc, part.size))
+    };
+    parts.iter().try_fold(0, append_part).map(|crc| Crc64(crc).into())
+}
+
+impl From<Crc64> for Checksum {
+    fn from(Crc64(crc): Crc64) -> Self {
+        encode_crc(ChecksumAlgorithm::Crc64Nvme, crc)
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Feature {
 impl Feature {
     /// A bucket's record stores the order of its requests, instead of the record of its empty key.
     pub const BUCKET_SIGNING_ORDER: Self = Self { first_version: 5 };
+    /// Every part stores its CRC-64/NVME, beside any checksum of its client.
+    pub const PART_CRC64: Self = Self { first_version: 5 };
     /// A bucket may have a quota, whose usage its sets report to every node.
     pub const QUOTAS: Self = Self { first_version: 5 };
     /// Access keys may be cluster records.

@@ -1,6 +1,6 @@
 //! Checks the part list of a Complete against the stored parts, and derives the object's summary.
 
-use barrow_hashing::{combine_checksums, combine_etags};
+use barrow_hashing::{combine_checksums, combine_crc64s, combine_etags};
 use barrow_protocol::records::{MultipartSettings, PartListDigest, PublishedObject};
 use barrow_protocol::versions::ResolvedPart;
 use barrow_protocol::{PartDefect, StoreError};
@@ -81,10 +81,11 @@ impl CompleteRequest {
         let checksum = settings.checksum.or(requested).map(|(checksum_type, algorithm)| {
             derive_checksum(checksum_type, algorithm, parts).map(|value| (checksum_type, value))
         });
+        let derive_default = || Some((ChecksumType::FullObject, combine_crc64s(parts)?));
         let object = PublishedObject {
             size: parts.iter().map(|part| part.size).sum(),
             etag: combine_etags(parts),
-            checksum: checksum.transpose()?,
+            checksum: checksum.transpose()?.or_else(derive_default),
             modified,
             version: None,
         };
@@ -97,8 +98,13 @@ impl CompleteRequest {
             return Err(StoreError::SizeMismatch { expected, actual: object.size });
         }
         let (checksum_type, checksum) = object.checksum.clone().unzip();
-        let is_type_wrong =
-            self.expected_checksum_type.zip(checksum_type).is_some_and(|(a, b)| a != b);
+        // A type without a value says nothing about the CRC64NVME that an object gets by default.
+        let is_default = self.expected_checksum.is_none()
+            && checksum
+                .as_ref()
+                .is_some_and(|value| value.algorithm == ChecksumAlgorithm::Crc64Nvme);
+        let types = self.expected_checksum_type.zip(checksum_type).filter(|_| !is_default);
+        let is_type_wrong = types.is_some_and(|(expected, actual)| expected != actual);
         let is_value_wrong = self.expected_checksum.is_some() && self.expected_checksum != checksum;
         if is_type_wrong || is_value_wrong { Err(StoreError::ChecksumMismatch) } else { Ok(()) }
     }
@@ -125,6 +131,11 @@ fn derive_checksum(
     algorithm: ChecksumAlgorithm,
     parts: &[PartInfo],
 ) -> Result<Checksum, StoreError> {
+    if (checksum_type, algorithm) == (ChecksumType::FullObject, ChecksumAlgorithm::Crc64Nvme)
+        && let Some(checksum) = combine_crc64s(parts)
+    {
+        return Ok(checksum);
+    }
     let lacks_checksum =
         |part: &&PartInfo| part.checksum.as_ref().is_none_or(|value| value.algorithm != algorithm);
     if let Some(&PartInfo { number, .. }) = parts.iter().find(lacks_checksum) {

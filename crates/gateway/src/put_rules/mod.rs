@@ -8,7 +8,9 @@ use barrow_protocol::records::{
     ArchiveView, CompletionEpoch, Effect, Invocation, KeyError, KeyRecord, PartListDigest,
     PublishedObject, WriteConditions, WritePolicy,
 };
-use barrow_types::{NodeId, ObjectInfo, Timestamp, UploadId};
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, ChecksumType, NodeId, ObjectInfo, Timestamp, UploadId,
+};
 
 use crate::requests::PutRequest;
 
@@ -94,7 +96,8 @@ impl PutRequest {
                     let first = record.find_first_identical(current.upload_id);
                     let comparison = view.comparison.filter(|it| it.0 == first);
                     first_identical = comparison.ok_or(KeyError::ViewOutdated)?.1.then_some(first);
-                    object.checksum = current.checksum.clone().or(object.checksum.take());
+                    object.checksum =
+                        select_checksum(current.checksum.clone(), object.checksum.take());
                 }
             }
             let conditions = &self.select_conditions(first_identical.is_some());
@@ -191,6 +194,18 @@ impl PutRequest {
         let mut attributes = self.attributes.clone();
         attributes.lock.retention = attributes.lock.retention.or(object.attributes.lock.retention);
         object.attributes == attributes
+    }
+}
+
+/// Returns the checksum of an object that replaces an identical one. The stored one remains, unless it
+/// is the CRC64NVME that every object has anyway.
+fn select_checksum(
+    stored: Option<(ChecksumType, Checksum)>,
+    new: Option<(ChecksumType, Checksum)>,
+) -> Option<(ChecksumType, Checksum)> {
+    match &stored {
+        Some((_, checksum)) if checksum.algorithm != ChecksumAlgorithm::Crc64Nvme => stored,
+        _ => new.or(stored),
     }
 }
 

@@ -8,6 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use barrow_gateway::OpenObject;
+use barrow_hashing::combine_crc64s;
 use barrow_types::{ETag, Manifest, PartInfo};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
@@ -83,6 +84,10 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     }
     if request.parse_keyword("x-amz-checksum-mode", &CHECKSUM_MODES)? == Some(true) {
         checksum.add_headers(&mut response);
+        if range.is_none() {
+            let crc64 = opened.derive_additional_crc64().await?;
+            ChecksumFields::from_part(crc64.as_ref()).add_headers(&mut response);
+        }
     }
     if !object.attributes.tags.is_empty() {
         response.set_header("x-amz-tagging-count", object.attributes.tags.len());
@@ -166,7 +171,8 @@ async fn select_part(
     let parts = &manifest.parts;
     let part = parts.get(number - 1).ok_or_else(|| create_error(parts.len()))?;
     let start = parts[..number - 1].iter().map(|part| part.size).sum();
-    let mut checksum = ChecksumFields::from_part(part.checksum.as_ref());
+    let checksum = part.checksum.clone().or_else(|| combine_crc64s(std::slice::from_ref(part)));
+    let mut checksum = ChecksumFields::from_part(checksum.as_ref());
     checksum.checksum_type = whole.checksum.checksum_type;
     Ok(Selection { range: Some(start..start + part.size), checksum, part_count: Some(parts.len()) })
 }
@@ -192,11 +198,15 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
             "objectsize" => xml.add_element("ObjectSize", object.size),
             "storageclass" => xml.add_storage_class(),
             "checksum" if object.checksum.is_none() => {}
-            "checksum" => xml.add_parent("Checksum", |xml| {
+            "checksum" => {
+                let crc64 = opened.derive_additional_crc64().await?;
                 // Only this operation omits the part count of a composite checksum.
                 let etag = ETag { part_count: None, ..object.etag };
-                ChecksumFields::from_object(&object.checksum, etag).add_elements(xml);
-            }),
+                xml.add_parent("Checksum", |xml| {
+                    ChecksumFields::from_part(crc64.as_ref()).add_elements(xml);
+                    ChecksumFields::from_object(&object.checksum, etag).add_elements(xml);
+                });
+            }
             "objectparts" => {
                 if let Some(manifest) = load_multipart_manifest(&opened).await? {
                     xml.add_parent("ObjectParts", |xml| {

@@ -12,7 +12,8 @@ use barrow_protocol::versions::{
     MARKED_FIRST_COUNTER, OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime,
     get_next_counter, is_first, may_commit,
 };
-use barrow_types::{MemberSet, PartInfo, PartVersion, UploadRef};
+use barrow_types::version::Feature;
+use barrow_types::{EncodedPartFields, MemberSet, PartFields, PartInfo, PartVersion, UploadRef};
 use metrics::counter;
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
@@ -203,17 +204,8 @@ impl SetClient {
             Some(time) => time,
             None => fanout.run_alongside(self.read_clock()).await??,
         };
-        Ok((
-            PartInfo {
-                number,
-                version,
-                size,
-                md5,
-                checksum,
-                modified,
-                optional: Default::default(),
-            },
-            segments,
-        ))
+        let fields = PartFields { crc64: self.has_feature(Feature::PART_CRC64).then_some(crc64.0) };
+        let optional = EncodedPartFields::from_fields(&fields);
+        Ok((PartInfo { number, version, size, md5, checksum, modified, optional }, segments))
     }
 }

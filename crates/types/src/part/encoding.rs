@@ -20,7 +20,10 @@ crate::optional_fields! {
     /// The fields that a part has gained since its last format version. Their encoding must not
     /// exceed [`EncodedPartFields::MAX_LENGTH`].
     #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-    pub struct PartFields {}
+    pub struct PartFields {
+        /// The CRC-64/NVME of the body, whichever checksum its client has chosen.
+        60 => pub crc64: Option<u64>,
+    }
 }
 
 /// [`PartFields`] as disks store and compare them, without decoding. It is empty for the default.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use barrow_client::{Client, Method, Part, Request, Upload};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 
 use super::HISTORY_BUCKET;
@@ -104,6 +105,13 @@ impl ContentState {
             if HEADER_PREFIXES.iter().any(|prefix| name.as_str().starts_with(prefix)) {
                 headers.insert(name.to_string(), value.to_str()?.to_owned());
             }
+        }
+        // Releases before 0.5.0 returned no CRC64NVME beside the client's checksum.
+        if headers.contains_key("x-amz-checksum-crc32")
+            && let Some(actual) = headers.remove("x-amz-checksum-crc64nvme")
+        {
+            let expected = crc_fast::crc64_nvme(&response.body).to_be_bytes();
+            assert_eq!(actual, BASE64_STANDARD.encode(expected));
         }
         Ok(Self { headers, runs: list_runs(&response.body) })
     }
