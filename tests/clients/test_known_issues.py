@@ -1,4 +1,4 @@
-"""The known issues of the README that need a stock client. Each test is expected to fail."""
+"""The cases of docs/known-issues.md that need a stock client. Each test is expected to fail."""
 
 import os
 import shutil
