@@ -47,3 +47,14 @@ so the request path gained one counter.
 
 While other programs held the machine at a load average of 400 to 900 and the nodes' timers were 1.7 s late,
 the uploads took 6 to 55 s with the node paused. Uploads of 1,000 parts were not measured.
+
+## Faults found in a browser
+
+| Seen | Cause | Change |
+|---|---|---|
+| With 4 dead disks, nothing said to replace them, although only that ends the outage | Any set at risk got the advice to keep every disk | If 8 disks are live and everything is readable, it says to replace them and keep the old ones |
+| One bad disk made healthy ones appear as `failing`, with their paths | Their backfill workers failed, and a worker's problem had the disk's condition and path | Such a worker is `retrying`, without a path |
+| After an expansion, all earlier traffic was `partial` | Each sample was compared with today's node count | A sample has the node count of its time |
+| A normal restart showed unreadable objects and pointed to "Lost set" | A set with under 8 live disks had one diagnosis | It is `starting` while enough of its disks are opening or catching up without an error |
+| Long keys looked equal | They were cut off at their end | They lose their middle |
+| A burst of reads flattened the ingest | One axis | One axis for each |

@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Set {{ $labels.set }} has {{ $value }} live disks, and writes need 9"
           runbook: docs/runbook.md#objects-at-risk
+      - alert: BarrowSetAtWriteQuorum
+        expr: sum by (set) (barrow_disk_live) == 9
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "Set {{ $labels.set }} has 9 live disks, so the loss of another stops its writes"
+          runbook: docs/runbook.md#objects-at-risk
       - alert: BarrowRepairFailing
         expr: increase(barrow_repair_failures_total[30m]) > 0
         for: 1h
@@ -116,6 +123,28 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} is out of service"
           runbook: docs/runbook.md#replace-a-disk
+      - alert: BarrowSparesLow
+        # A drain holds its spare for hours, so this waits for a day.
+        expr: 2 * max(barrow_spares_ready) < max(barrow_spares)
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: Fewer than half of the spares are ready
+          runbook: docs/runbook.md#spares
+      - alert: BarrowNoTakeover
+        expr: max(barrow_members_without_spare) > 0 and max(barrow_spares) > 0 unless max(barrow_spares_suspended) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No spare takes over from {{ $value }} disks that are out of service; status has the reason"
+          runbook: docs/runbook.md#spares
+      - alert: BarrowSparesSuspended
+        expr: max(barrow_spares_suspended) == 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: The spares have been suspended for a day
+          runbook: docs/runbook.md#spares
       - alert: BarrowDiskBehind
         expr: barrow_disk_behind == 1 and barrow_disk_live == 1
         for: 10m

@@ -67,13 +67,18 @@ class Cluster:
 
 @contextmanager
 def run_cluster(
-    scheme: str, *settings: str, node_count: int = 3, disks_per_node: int | None = None
+    scheme: str,
+    *settings: str,
+    node_count: int = 3,
+    disks_per_node: int | None = None,
+    spares_per_node: int = 0,
 ) -> Iterator[Cluster]:
     with TemporaryDirectory(prefix="barrow-clients-") as directory:
         command = [os.environ.get("BARROW_BIN", str(DEFAULT_BINARY)), "cluster", "up"]
         command += [f"--dir={directory}", f"--base-port={find_base_port(2 * node_count)}"]
         command += [f"--nodes={node_count}"]
         command += [f"--disks-per-node={disks_per_node}"] if disks_per_node else []
+        command += [f"--spares-per-node={spares_per_node}"] if spares_per_node else []
         command += [f"--set={setting}" for setting in settings]
         command += ["--tls"] if scheme == "https" else []
         with subprocess.Popen(command) as process:

@@ -137,3 +137,36 @@ tests:
       - expr: count(ALERTS{alertname="BarrowQuotaNearlyUsed", alertstate="firing"})
         eval_time: 50m
         exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: spares that run out or cannot take over raise alerts, although most nodes export 0
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="12"}', values: 1x1600 }
+      - { series: 'barrow_spares{instance="mover"}', values: 12x1600 }
+      - { series: 'barrow_spares{instance="other"}', values: 0x1600 }
+      - { series: 'barrow_spares_ready{instance="mover"}', values: 5x1600 }
+      - { series: 'barrow_spares_ready{instance="other"}', values: 0x1600 }
+      - { series: 'barrow_members_without_spare{instance="mover"}', values: 1x1600 }
+      - { series: 'barrow_spares_suspended{instance="mover"}', values: 0x50 1x1550 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: '{alertname="BarrowNoTakeover"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 26h
+        exp_samples:
+          - { labels: '{alertname="BarrowSparesLow"}', value: 1 }
+          - { labels: '{alertname="BarrowSparesSuspended"}', value: 1 }
+
+  - name: a set with 9 live disks raises an alert, and a cluster without spares none about them
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="12"}', values: 1x90 }
+      - { series: 'barrow_disk_live{set="0"}', values: 9x90 }
+      - { series: barrow_spares, values: 0x90 }
+      - { series: barrow_spares_ready, values: 0x90 }
+      - { series: barrow_members_without_spare, values: 3x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="BarrowSetAtWriteQuorum"}', value: 1 }]

@@ -76,10 +76,10 @@ def serve_dashboard(cluster: Cluster) -> Iterator[tuple[str, int]]:
 
 
 @contextmanager
-def open_dashboard(scheme: str = "http", **options: Any) -> Iterator[Dashboard]:
+def open_dashboard(scheme: str = "http", *settings: str, **options: Any) -> Iterator[Dashboard]:
     """Yields the page of a new, healthy cluster that has `BUCKET`."""
     with (
-        run_cluster(scheme, **options) as cluster,
+        run_cluster(scheme, *settings, **options) as cluster,
         serve_dashboard(cluster) as (url, pid),
         start_browser() as browser,
     ):

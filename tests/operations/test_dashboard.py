@@ -21,6 +21,7 @@ FIND_OVERFLOWS = """
             (isScrollable && element.scrollWidth > element.clientWidth);
     }).map((element) => element.outerHTML.slice(0, 80));
 """
+LIST_SAMPLES = 'return (await (await fetch("traffic.json")).json()).samples'
 # The bytes that the graph's samples add up to.
 SUM_STORED_BYTES = """
     const { samples } = await (await fetch("traffic.json")).json();
@@ -85,6 +86,17 @@ def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node()
         first, last = (int(it[:2]) * 60 + int(it[3:]) for it in (labels[0], labels[-1]))
         assert 50 <= (last - first) % 1440 <= 60
 
+        for _ in range(10):
+            s3.get_object(Bucket=BUCKET, Key="master")["Body"].read()
+        page.wait_for_text("#chart .read-tick", "0 MB/s")
+        wait_for_graph()
+        for event_type in ("touchStart", "touchEnd"):
+            box = page.find_element("#chart").rect
+            points = [{"x": box["x"] + 100, "y": box["y"] + 50}] * (event_type == "touchStart")
+            event = {"type": event_type, "touchPoints": points}
+            page.browser.execute_cdp_cmd("Input.dispatchTouchEvent", event)
+        page.wait_for_text("#chart .readout", " in", " out")
+
         page.browser.refresh()
         wait_for_graph()
         with serve_dashboard(page.cluster) as (url, _):
@@ -98,10 +110,18 @@ def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node()
 def test_totals_follow_an_expansion():
     with open_dashboard() as page:
         wait_until(lambda: page.get_texts("#permits") == ["0 / 96"])
+        wait_until(lambda: len(page.browser.execute_script(LIST_SAMPLES)) >= 3)
+        partial_bands = page.find_element("#chart .series-partial").get_attribute("d").count("M")
         options = ["--hosts=node{3..5}", "--disks=disk{0..3}", f"--base-port={find_base_port(6)}"]
         page.run_barrow("cluster", "expand", *options)
         wait_until(lambda: page.get_texts("#permits") == ["0 / 192"])
         wait_until(lambda: page.get_texts(".problem") == [])
+        wait_until(lambda: page.browser.execute_script(LIST_SAMPLES)[-1][1]["node_count"] == 6)
+        page.browser.refresh()
+        page.wait_for_text("#chart .rate-tick", "B/s")
+        assert page.find_element("#chart .series-partial").get_attribute("d").count("M") <= (
+            partial_bands + 1
+        )
 
 
 def test_sums_that_lack_a_node_are_marked():
@@ -141,6 +161,7 @@ def test_long_keys_and_narrow_windows_keep_the_layout():
             wait_until(lambda: page.browser.execute_script(FIND_OVERFLOWS) == [])
             key = page.find_element("#uploads .key")
             assert key.size["height"] < 50 and key.size["width"] > 150
+            assert page.find_element("#uploads .key-end").size["width"] > 70
         page.click_element("#uploads .key")
         assert page.find_element("#uploads .key").size["height"] > 300
         assert page.browser.execute_script(FIND_OVERFLOWS) == []

@@ -1,8 +1,10 @@
 """The dashboard and `barrow admin status` name each problem, with its cause and next step."""
 
+import json
 import os
 import shutil
 import signal
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -79,6 +81,7 @@ def test_set_whose_disks_have_all_failed_is_not_reported_as_empty():
         wait_for_problem(page, "set 1", "not answering", "not counted", "Lost set")
         page.wait_for_text("#health", "sets not answering")
         page.wait_for_text("#summary", "objects: at least")
+        page.wait_for_text("#free-space", "free of ≥")
         page.wait_for_text("#holders [data-condition=critical]", "?unreadable")
         page.wait_for_text("#missing-objects", "set 1")
         page.wait_for_text("#missing-uploads", "set 1")
@@ -91,6 +94,46 @@ def test_set_without_a_write_quorum_is_reported_as_refusing_writes():
         for index in range(4):
             page.set_fault(f"node2/disk{index}", "--error-rate=1")
         wait_for_problem(page, "set 0", "refusing writes", "8 of 12 disks can store shards")
+        wait_for_problem(page, "set 0", "refusing writes", "replace the dead ones")
+        wait_for_problem(page, "node2/disk0", "failed", "Replace the disk", "Keep the old disk")
+
+
+def test_set_whose_disks_are_opening_is_not_reported_as_lost():
+    with open_dashboard() as page:
+        page.cluster.create_client().put_object(Bucket=BUCKET, Key="master", Body=bytes(100_000))
+        nodes = page.cluster.description["nodes"]
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        page.wait_for_text("#status-error", "no node accepts")
+        problems = []
+
+        def record_problems_until_healthy():
+            output = page.run_barrow("admin", "status", "--json")
+            status = json.loads(output or '{"health": "unknown", "nodes": [], "problems": []}')
+            if not any(node["error"] for node in status["nodes"]):
+                problems.extend(status["problems"])
+            return status["health"] == "healthy"
+
+        with ExitStack() as stack:
+            for node in nodes:
+                stack.enter_context(run_process(node["command"]))
+            wait_until(record_problems_until_healthy)
+        assert [problem for problem in problems if "Lost set" in problem["next_step"]] == []
+
+
+def test_spare_is_shown_until_it_takes_over_from_a_failed_disk():
+    with open_dashboard("http", "repair.spare_delay=2s", spares_per_node=1) as page:
+        page.cluster.create_client().put_object(Bucket=BUCKET, Key="master", Body=bytes(100_000))
+        page.wait_for_text("#summary", "3 of 3 spares ready")
+        page.click_element("[data-disk='node1/spare0']")
+        page.wait_for_text("#details", "node1/spare0: spare")
+
+        page.set_fault("node1/disk0", "--error-rate=1")
+        page.wait_for_text("#details", "node1/spare0: healthy · set 0")
+        page.wait_for_text("#summary", "12 of 12 disks serving", "2 of 3 spares ready")
+        wait_for_problem(page, "node1/disk0", "failed spare", "Replace the disk")
+        page.click_element("[data-disk='node1/disk0']")
+        page.wait_for_text("#details", "its member of set 0 has moved to node1/spare0")
 
 
 def test_no_step_replaces_a_disk_that_its_set_may_need():
@@ -123,6 +166,8 @@ def test_disk_that_fails_some_operations_keeps_its_warning():
             s3.put_object(Bucket=BUCKET, Key=f"master-{index}", Body=bytes(100_000))
             assert page.get_disk_condition("node1/disk0") in ("failing", "failed", "stalled")
         assert has_warning()
+        problems = page.fetch_status()["problems"]
+        assert {problem["subject"] for problem in problems if problem["path"]} == {"node1/disk0"}
         page.run_barrow("fault", "clear", "--disk=node1/disk0")
         page.wait_for_text("#health", "healthy")
 

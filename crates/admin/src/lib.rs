@@ -5,6 +5,7 @@ pub mod calls;
 mod confirm_clock;
 mod key_proofs;
 mod listing;
+mod moves;
 mod quotas;
 pub mod retirement;
 mod revoke_key;
@@ -34,6 +35,7 @@ pub use crate::access_keys::{CreateKey, EncryptKeys, KeyDescription, ListKeys, N
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
 pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
+pub use crate::moves::{ControlDrains, SuspendSpares};
 pub use crate::quotas::{MeasurePrefix, SetQuota};
 use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
@@ -102,7 +104,7 @@ impl AdminHandler for AdminApi {
         match head.uri.path() {
             "/_barrow/health" => self.check_health().await,
             "/_barrow/metrics" => {
-                Ok(create_response("text/plain; version=0.0.4", self.metrics.render()))
+                Ok(create_response("text/plain; version=0.0.4", self.render_metrics()))
             }
             path => match path.strip_prefix(PATH_PREFIX) {
                 Some(name) => {
@@ -213,6 +215,12 @@ impl AdminApi {
             MeasurePrefix::NAME => {
                 encode_reply::<MeasurePrefix>(self.measure_prefix(decode_call(body)?).await?)
             }
+            ControlDrains::NAME => encode_reply::<ControlDrains>(
+                Box::pin(decode_call::<ControlDrains>(body)?.execute(&self.node)).await?,
+            ),
+            SuspendSpares::NAME => encode_reply::<SuspendSpares>(
+                decode_call::<SuspendSpares>(body)?.execute(&self.node).await?,
+            ),
             RevokeKey::NAME => {
                 let call: RevokeKey = decode_call(body)?;
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
@@ -231,6 +239,15 @@ impl AdminApi {
             let message = format!("this command needs the current release on every node: {error}");
             ErrorCode::ServiceUnavailable.with_message(message)
         })
+    }
+
+    /// Omits the series of disks whose members have moved, which are not a number.
+    fn render_metrics(&self) -> String {
+        self.metrics
+            .render()
+            .split_inclusive('\n')
+            .filter(|line| !line.ends_with(" NaN\n"))
+            .collect()
     }
 
     fn get_node_report(&self) -> NodeReport {

@@ -29,7 +29,6 @@ impl CheckStop {
         if !(READ_QUORUM..SET_SIZE).contains(&min_holders) {
             return Err(S3Error::from_invalid_value("min_holders", &min_holders.to_string()));
         }
-        // An expansion adds no set to an earlier node, so a map that has the nodes is recent enough.
         if self.nodes.iter().any(|name| node.cluster.get_map().find_node(name).is_none()) {
             node.cluster.attempt_map_refresh().await;
         }

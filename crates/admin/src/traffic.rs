@@ -49,6 +49,9 @@ pub struct TrafficSample {
     pub stored_bytes: u64,
     pub sent_bytes: u64,
     pub failure_count: u64,
+    /// The nodes that the cluster had at that time, or 0 if the node did not know.
+    #[serde(default)]
+    pub cluster_node_count: usize,
 }
 
 impl AdminCall for GetTrafficHistory {
@@ -86,6 +89,7 @@ impl Snapshot {
                 stored_bytes: get_counter("barrow_s3_stored_bytes_total"),
                 sent_bytes: get_counter("barrow_s3_sent_bytes_total"),
                 failure_count: failure_counts.values().sum(),
+                cluster_node_count: get_counter("barrow_cluster_nodes") as usize,
             },
             failure_counts,
         }
@@ -96,6 +100,7 @@ impl Snapshot {
             stored_bytes: self.totals.stored_bytes - earlier.totals.stored_bytes,
             sent_bytes: self.totals.sent_bytes - earlier.totals.sent_bytes,
             failure_count: self.totals.failure_count - earlier.totals.failure_count,
+            cluster_node_count: self.totals.cluster_node_count,
         }
     }
 }
@@ -143,7 +148,7 @@ impl TrafficMonitor {
         let snapshots = self.snapshots.lock();
         let current = Snapshot::from_metrics(&self.metrics.render());
         let find_start = |window| {
-            let is_old = |it: &&Snapshot| current.taken_at - it.taken_at >= window;
+            let is_old = |snapshot: &&Snapshot| current.taken_at - snapshot.taken_at >= window;
             snapshots.iter().rfind(is_old).unwrap_or(&snapshots[0])
         };
         let (rate_start, failure_start) = (find_start(RATE_WINDOW), find_start(FAILURE_WINDOW));

@@ -81,7 +81,7 @@ pub async fn run_command(command: FaultCommand) -> Result<()> {
     };
     let config = target.config.load_config()?;
     let disk = Some(target.disk).filter(|name| name != "all");
-    if let Some(name) = disk.as_ref().filter(|name| config.map.find_disk(name).is_none()) {
+    if let Some(name) = disk.as_ref().filter(|name| config.find_disk(name).is_none()) {
         let example = config.map.get_disk_name(DiskId { node: NodeId(0), index: 0 });
         bail!("--disk {name:?}: the cluster has no such disk; its first disk is {example}");
     }

@@ -14,6 +14,7 @@ use barrow_placement::{AddedNode, ExpansionNumber, NodeLayout};
 
 pub const DEFAULT_S3_PORT: u16 = 9000;
 pub const DEFAULT_RPC_PORT: u16 = 9001;
+const MAX_SPARES_PER_NODE: usize = 120;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,12 +49,29 @@ pub struct NodeConfig {
     pub rack: Option<String>,
     /// The directory of each disk, in the order of `DiskId::index`.
     pub disks: Vec<PathBuf>,
+    /// The directories of empty disks that take over from failed ones. They follow `disks` in the
+    /// order of `DiskId::index`.
+    #[serde(default)]
+    pub spares: Vec<PathBuf>,
     /// The expansion that added this node, or 0 if the cluster was formatted with it.
     #[serde(default)]
     pub expansion: ExpansionNumber,
 }
 
 impl NodeConfig {
+    /// Returns the directories of the disks and then of the spares, in the order of `DiskId::index`.
+    pub fn list_directories(&self) -> impl Iterator<Item = &PathBuf> + Clone {
+        self.disks.iter().chain(&self.spares)
+    }
+
+    /// Like [`Self::list_directories`], each with its key in the node's table, such as `spares[0]`.
+    pub(crate) fn list_keyed_directories(&self) -> impl Iterator<Item = (String, &PathBuf)> {
+        let lists = [("disks", &self.disks), ("spares", &self.spares)];
+        lists.into_iter().flat_map(|(key, paths)| {
+            paths.iter().enumerate().map(move |(index, path)| (format!("{key}[{index}]"), path))
+        })
+    }
+
     pub(crate) fn to_layout(&self) -> NodeLayout {
         NodeLayout {
             name: self.name.clone(),
@@ -89,8 +107,9 @@ pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
             check_range(&format_key(field), port, 1..=u16::MAX)?;
             ports.insert_value(format_key(field), &node.host, port)?;
         }
-        for (disk_index, directory) in node.disks.iter().enumerate() {
-            let key = format_key(&format!("disks[{disk_index}]"));
+        check_range(&format_key("spares"), node.spares.len(), 0..=MAX_SPARES_PER_NODE)?;
+        for (field, directory) in node.list_keyed_directories() {
+            let key = format_key(&field);
             if directory.as_os_str().is_empty() {
                 return Err(InvalidValue::new(key, directory, "must name a directory"));
             }

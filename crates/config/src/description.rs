@@ -28,6 +28,8 @@ pub struct NodeDescription {
     /// The program and arguments that restart this node.
     pub command: Vec<String>,
     pub disks: Vec<DiskDescription>,
+    #[serde(default)]
+    pub spares: Vec<DiskDescription>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

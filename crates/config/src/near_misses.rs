@@ -113,8 +113,8 @@ impl Config {
             near_misses.add_value(Severity::Error, key, path, reason);
         };
         for (index, node) in self.nodes.iter().enumerate() {
-            for (disk_index, directory) in node.disks.iter().enumerate() {
-                check_path(&format!("nodes[{index}].disks[{disk_index}]"), directory);
+            for (field, directory) in node.list_keyed_directories() {
+                check_path(&format!("nodes[{index}].{field}"), directory);
             }
         }
         for (index, key) in self.access_keys.iter().enumerate() {
@@ -139,14 +139,14 @@ impl Config {
     fn check_disk_overlaps(&self, near_misses: &mut NearMisses) {
         let mut disks = Vec::new();
         for (index, node) in self.nodes.iter().enumerate() {
-            for (disk_index, directory) in node.disks.iter().enumerate() {
+            for (field, directory) in node.list_keyed_directories() {
                 let normalized = PathBuf::from(directory.to_string_lossy().to_lowercase());
-                disks.push((&node.host, normalized, (index, disk_index), directory));
+                disks.push((&node.host, normalized, (index, field), directory));
             }
         }
         // A directory sorts directly before its subdirectories.
         disks.sort();
-        let format_key = |(index, disk_index)| format!("nodes[{index}].disks[{disk_index}]");
+        let format_key = |(index, field): &(usize, String)| format!("nodes[{index}].{field}");
         for (outer, inner) in disks.iter().zip(&disks[1..]) {
             let (outer_host, outer_path, outer_index, outer_directory) = outer;
             let (host, path, index, directory) = inner;
@@ -154,13 +154,8 @@ impl Config {
                 let relation =
                     if path == outer_path { "differs only in spelling from" } else { "is inside" };
                 let reason =
-                    format!("{relation} {} = {outer_directory:?}", format_key(*outer_index));
-                near_misses.add_value(
-                    Severity::Error,
-                    &format_key(*index),
-                    directory,
-                    Some(reason),
-                );
+                    format!("{relation} {} = {outer_directory:?}", format_key(outer_index));
+                near_misses.add_value(Severity::Error, &format_key(index), directory, Some(reason));
             }
         }
     }

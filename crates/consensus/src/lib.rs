@@ -22,6 +22,6 @@ mod value;
 pub use acceptor::{AcceptorState, Reply, Request, Vote};
 pub use ballot::Ballot;
 pub use proposer::{Commit, Progress, Proposer};
-pub use quorum::{Quorums, StartVector, Tally};
+pub use quorum::{Quorums, StartNumber, StartVector, Tally};
 pub use read::ReadRound;
 pub use value::{IndexEntry, OutcomeExpired, Payload, Proposal, Value};

@@ -2,8 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The low bits of a start number are a nonce, and the others a counter.
+/// From its lowest bits, a start number has a nonce, a counter, and the epoch of its member.
 const NONCE_BITS: u32 = u32::BITS;
+const EPOCH_SHIFT: u32 = u64::BITS;
+
+/// One of epoch 0 is encoded like a `u64`, which it was before cluster version 5.
+pub type StartNumber = u128;
 
 /// The sizes that define a register's fault tolerance. Any read quorum and any write quorum share
 /// `read + write - member_count` members, which masks one fewer members that have lost state.
@@ -30,11 +34,14 @@ impl Quorums {
 /// A member that starts takes a higher number and stores it on each peer before it copies that
 /// peer's state. A peer's reply to a proposer therefore either precedes the copy, which then
 /// includes its effect, or reveals the start, which voids what the member replied before it.
+///
+/// A member that moves to another disk gets a higher *epoch*. Every start of the new disk is then
+/// later than any that the old disk can make, so the old disk's replies stay void for good.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StartVector(Vec<u64>);
+pub struct StartVector(Vec<StartNumber>);
 
 impl StartVector {
-    pub fn get_start_number(&self, member: usize) -> u64 {
+    pub fn get_start_number(&self, member: usize) -> StartNumber {
         self.0.get(member).copied().unwrap_or(0)
     }
 
@@ -44,7 +51,35 @@ impl StartVector {
     pub fn record_start(&mut self, member: usize, nonce: u32) {
         self.0.resize(self.0.len().max(member + 1), 0);
         let counter = (self.0[member] >> NONCE_BITS) + 1;
-        self.0[member] = counter << NONCE_BITS | u64::from(nonce);
+        self.0[member] = counter << NONCE_BITS | StartNumber::from(nonce);
+    }
+
+    /// Must precede [`Self::record_start`] on a disk that has got `member` by the move `epoch`.
+    pub fn enter_epoch(&mut self, member: usize, epoch: u32) {
+        self.0.resize(self.0.len().max(member + 1), 0);
+        self.0[member] = self.0[member].max(StartNumber::from(epoch) << EPOCH_SHIFT);
+    }
+
+    /// Returns the move that brought `member` to the disk of its latest start, or 0.
+    pub fn get_member_epoch(&self, member: usize) -> u32 {
+        (self.get_start_number(member) >> EPOCH_SHIFT) as u32
+    }
+
+    /// Returns the latest move whose target has started.
+    pub fn get_set_epoch(&self) -> u32 {
+        self.0.iter().max().map_or(0, |number| (number >> EPOCH_SHIFT) as u32)
+    }
+
+    /// Returns whether another disk has started as `member`, after the one that has it by the move
+    /// `epoch`. The old disk must not store such a vector, or it would reply with that start.
+    pub fn has_successor(&self, member: usize, epoch: u32) -> bool {
+        self.get_member_epoch(member) > epoch
+    }
+
+    /// Returns whether the disk that holds this vector may answer a caller that knows the set's moves
+    /// up to `epoch`. An earlier caller would count old disks, also in reads that have no [`Tally`].
+    pub fn admits_caller(&self, epoch: u32) -> bool {
+        self.get_set_epoch() <= epoch
     }
 
     /// Raises each number to that in `other`.

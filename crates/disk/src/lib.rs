@@ -16,6 +16,7 @@ pub mod registers;
 mod report;
 mod retired;
 mod space;
+mod spare;
 mod state_file;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ pub use report::{
 };
 pub use retired::parse_retired_directory;
 pub use space::ShardPurpose;
+pub use spare::SpareMarker;
 pub use state_file::StateFile;
 pub use volume::{
     DeviceErrno, Executor, FaultChange, Faults, File, FileSystem, Job, OpenMode, RootLock,

@@ -1,4 +1,4 @@
-//! An opening that never writes, for the disks of a retired set.
+//! An opening that never writes, for the disks of a retired set and the source of a move.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::disk::uploads::reader::check_read_range;
 use crate::disk::uploads::records::read_manifest_file;
 use crate::files::ignore_error;
-use crate::format::get_upload_path;
+use crate::format::{get_prefix_path, get_upload_path, parse_upload_name};
 use crate::registers::ReadOnlyRegisters;
 use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, OpenMode, UploadFile};
 
@@ -45,6 +45,15 @@ impl ReadOnlyDisk {
             Ok(ignore_error(ErrorKind::NotFound, file_system.list_directory(&path))?)
         });
         Ok(names.await?.iter().flatten().filter_map(|name| UploadFile::parse_name(name)).collect())
+    }
+
+    /// Lists the uploads whose register id starts with `first_byte`.
+    pub async fn list_uploads(&self, first_byte: u8) -> DiskResult<Vec<UploadRef>> {
+        let path = self.0.prefix.clone() + &get_prefix_path(first_byte);
+        let names = self.0.io.run_job(IoClass::Metadata, move |file_system| {
+            Ok(ignore_error(ErrorKind::NotFound, file_system.list_directory(&path))?)
+        });
+        Ok(names.await?.iter().flatten().filter_map(|name| parse_upload_name(name)).collect())
     }
 
     /// Returns the encoded manifest, verified against `hash`.

@@ -7,7 +7,7 @@ use barrow_disk::Disk;
 use barrow_gateway::Gateway;
 use barrow_replica::Replica;
 use barrow_set_client::SetClient;
-use barrow_types::MemberIndex;
+use barrow_types::Role;
 
 use crate::confirmation::Confirmation;
 use crate::idle_times::IdleTimes;
@@ -26,11 +26,11 @@ pub struct MaintainedReplica {
 }
 
 impl MaintainedReplica {
-    pub fn new(set: SetClient, member: MemberIndex, disk: Disk, gateway: Arc<Gateway>) -> Self {
+    pub fn new(set: SetClient, role: Role, disk: Disk, gateway: Arc<Gateway>) -> Self {
         let repair_queue = Arc::<RepairQueue>::default();
         Self {
             idle_times: IdleTimes::new(set.environment.clone()),
-            replica: Arc::new(Replica::new(set, member, disk, repair_queue.clone())),
+            replica: Arc::new(Replica::new(set, role, disk, repair_queue.clone())),
             gateway,
             repair_queue,
             confirmation: Confirmation::default(),

@@ -34,22 +34,23 @@ impl Opening for MaintainedReplica {
     }
 }
 
-/// Describes the disk of `slot`, without any I/O.
-pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> DiskStatus {
-    let set = slot.get_set();
-    let name = set.get_member_name(slot.member);
+/// Describes the disk of `slot`, without any I/O. Returns `None` if it has no member.
+pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> Option<DiskStatus> {
+    let role = slot.get_role()?;
     let status = match slot.get_contents() {
         Ok(replica) => describe_open_disk(&replica),
-        Err(ClosedDisk { state, reason, .. }) => DiskStatus::new(name, slot.set_id, state, reason),
+        Err(ClosedDisk { state, reason, .. }) => {
+            DiskStatus::new(&slot.get_name(), role.set, state, reason)
+        }
     };
-    DiskStatus {
-        path: set.get_member_directory(slot.member).map(str::to_owned),
+    Some(DiskStatus {
+        path: slot.get_directory().map(str::to_owned),
         is_retired: slot.get_contents().is_err_and(|closed| closed.is_retired),
         has_retired_data: slot.has_retired_data(),
         has_injected_faults: slot.get_io().get_faults() != Default::default(),
         has_recent_errors: slot.get_io().has_recent_error(),
         ..status
-    }
+    })
 }
 
 fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {

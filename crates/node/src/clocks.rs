@@ -24,8 +24,8 @@ const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(5);
 pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
     let (clocks, worker) =
         (&node.cluster.peer_clocks, node.cluster.workers.register_worker("peer-clocks"));
-    for slot in node.slots.iter().cycle() {
-        let set = slot.get_set();
+    for index in 0.. {
+        let set = node.cluster.get_latest_generation(node.cluster.select_local_set(index).id);
         let has_answer = worker.track_step(clocks.survey_set(&set)).await;
         worker.track_step(clocks.resolve_tie(&node.cluster, &set)).await;
         worker.record_run(if has_answer { Ok(()) } else { Err("no peer has reported its clock") });

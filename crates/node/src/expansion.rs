@@ -84,7 +84,8 @@ impl Node {
         }
         let list_sets = || Vec::from_iter(cluster.map.list_sets().map(|id| cluster.get_set(id)));
         let first_node = self.get_first_node(expansion);
-        let first_index = list_sets().partition_point(|set| set.disks[0].node < first_node);
+        let first_index =
+            list_sets().partition_point(|set| cluster.map.get_members(set.id)[0].node < first_node);
         // Until the decision, the added nodes can be removed or configured differently.
         self.administration.format_added_sets(&list_sets()[first_index..]).await?;
         if cluster.list_expansions().len() < number as usize {
@@ -151,9 +152,9 @@ pub(crate) async fn watch_map(node: Arc<Node>) {
     let cluster = &node.cluster;
     let worker = cluster.workers.register_worker("map");
     // Nodes start at different sets, so that together they cover all sets sooner.
-    for (index, slot) in (cluster.node.0 as usize..).zip(node.slots.iter().cycle()) {
-        let other_set = cluster.select_active_set(index);
-        let own_set = slot.get_set();
+    for index in 0.. {
+        let other_set = cluster.select_active_set(cluster.node.0 as usize + index);
+        let own_set = cluster.get_latest_generation(cluster.select_local_set(index).id);
         let refresh = cluster.refresh_map_from(&own_set);
         worker.track_run(refresh.or_else(|_| cluster.refresh_map_from(&other_set))).await;
         let expansions = cluster.list_expansions();

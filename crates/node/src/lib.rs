@@ -9,6 +9,7 @@ mod expansion;
 #[cfg(test)]
 mod golden;
 mod handlers;
+mod moves;
 mod node;
 mod old_disks;
 mod retirement;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use barrow_config::ConfigSummary;
-use barrow_disk::{DiskError, DiskResult, Volume};
+use barrow_disk::{DiskError, DiskResult, Label, Volume};
 use barrow_gateway::Gateway;
 use barrow_maintenance::{Administration, MaintainedReplica};
 use barrow_protocol::envelope::{MemberAddress, Rejection, Response};
@@ -26,20 +26,21 @@ pub struct Node {
     pub pending_restart_sections: Mutex<Vec<String>>,
     pub old_disks: OldDisks,
     pub(crate) retirements_file: Arc<RetirementsFile>,
-    /// Is set once the node has adopted the retirements in that file and in the labels of its disks.
-    pub(crate) labels_loaded: OnceCell<()>,
+    /// The labels of its disks at its start, by disk index. It is set once the node has adopted the
+    /// retirements in them and in that file.
+    pub(crate) labels_loaded: OnceCell<Vec<(usize, Label)>>,
     /// In the order of `DiskId::index`.
     pub slots: Vec<Arc<DiskSlot<MaintainedReplica>>>,
 }
 
 impl Node {
-    /// Creates a node whose disks are `volumes`, in the order of `DiskId::index`. It opens them in
-    /// [`Self::start_background_tasks`]. `state_volume` is a directory on its system disk.
+    /// Creates a node whose disks and spares are `volumes`, in the order of `DiskId::index`. It opens
+    /// them in [`Self::start_background_tasks`]. `state_volume` is on its system disk.
     pub fn new(options: ClusterOptions, volumes: Vec<Volume>, state_volume: Volume) -> Arc<Self> {
         let cluster = Arc::new(Cluster::new(options));
         let gateway = Arc::new(Gateway::new(cluster.clone()));
         let administration = Administration { cluster: cluster.clone(), gateway: gateway.clone() };
-        let disks = cluster.map.list_disks(cluster.node).zip(volumes);
+        let disks = (0..).map(|index| DiskId { node: cluster.node, index }).zip(volumes);
         let slots = disks.map(|(id, volume)| Arc::new(DiskSlot::new(cluster.clone(), id, volume)));
         let slots = slots.collect();
         Arc::new(Self {
@@ -55,22 +56,27 @@ impl Node {
         })
     }
 
-    /// Refuses an address that belongs to another node's disk. It ignores the generation.
+    /// Refuses an address that belongs to another disk than this node knows. It ignores the generation.
     pub(crate) fn find_slot(
         &self,
         address: MemberAddress,
     ) -> Response<&DiskSlot<MaintainedReplica>> {
-        let position = (address.set, address.member);
-        let slot = self.slots.iter().find(|slot| (slot.set_id, slot.member) == position);
+        let disk = self.cluster.find_local_disk(address.set, address.member);
+        let disk = disk.filter(|(_, role)| role.epoch == address.epochs.member);
+        let slot = disk.and_then(|(index, _)| self.slots.get(usize::from(index)));
         slot.map(Arc::as_ref).ok_or(Rejection::WrongNode(address))
     }
 
-    /// Returns the open disk with `address`, unless it has another generation.
+    /// Returns the open disk with `address`, unless it has another generation, or the sender has
+    /// missed a move in its set.
     pub(crate) fn find_opening(&self, address: MemberAddress) -> Response<Arc<MaintainedReplica>> {
         let opening = self.find_slot(address)?.get_opening();
-        opening
-            .filter(|it| it.set.generation == address.generation)
-            .ok_or(Rejection::DiskUnavailable)
+        let opening = opening.filter(|opening| {
+            opening.set.generation == address.generation && opening.epoch == address.epochs.member
+        });
+        let opening = opening.ok_or(Rejection::DiskUnavailable)?;
+        let is_admitted = opening.admits_caller(address.epochs.set);
+        is_admitted.then_some(opening).ok_or(Rejection::WrongNode(address))
     }
 
     pub(crate) fn find_disk(&self, id: DiskId) -> DiskResult<&DiskSlot<MaintainedReplica>> {

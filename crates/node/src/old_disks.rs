@@ -1,4 +1,4 @@
-//! Serves the disks of retired sets that are mounted on this node. It only reads them.
+//! Serves the disks of retired sets on this node, and the sources of moves. It only reads them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -11,14 +11,14 @@ use barrow_disk::{
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
-    CheckOldDatabase, DiskScan, FindDisksOfAnyCluster, FindOldDisks, ListOldFiles, OldDisk,
-    OldVolume, ReadOldManifest, ReadOldRegisters, ReadOldShard, ScanOldIndex,
+    CheckOldDatabase, DiskScan, FindDisksOfAnyCluster, FindOldDisks, ListOldFiles, ListOldUploads,
+    OldDisk, OldVolume, ReadOldManifest, ReadOldRegisters, ReadOldShard, ScanOldIndex,
 };
 use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
 use barrow_protocol::selection::{Position, Selection};
-use barrow_replica::{NodeHandler, create_name_visitor};
+use barrow_replica::{NodeHandler, create_name_visitor, get_labelled_position};
 use barrow_types::encoding::Versioned;
-use barrow_types::{DiskId, Incarnation, Retirements, SetGeneration};
+use barrow_types::{DiskId, Incarnation, Retirements, Role, SetGeneration, UploadRef};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -91,7 +91,7 @@ impl Node {
             return Err(DiskError::InvalidArgument(conflict));
         }
         let Label { generation, member, incarnation, .. } = *label;
-        let (set, node) = (map.locate_disk(label.disk).0, self.cluster.node);
+        let (set, node) = (get_labelled_position(label, &map).0, self.cluster.node);
         let (volume, directory) = (volume.clone(), directory.to_owned());
         Ok(OldDisk { set, generation, member, incarnation, volume, directory, node })
     }
@@ -100,7 +100,7 @@ impl Node {
     fn describe_survivor(&self, volume: &OldVolume, directory: &str) -> Option<OldDisk> {
         let (&OldVolume::Position(index), node) = (volume, self.cluster.node) else { return None };
         let (generation, incarnation) = parse_retired_directory(directory)?;
-        let (set, member) = self.cluster.map.locate_disk(DiskId { node, index });
+        let Role { set, member, .. } = self.cluster.find_local_role(index)?;
         let (volume, directory) = (volume.clone(), directory.to_owned());
         Some(OldDisk { set, generation, member, incarnation, volume, directory, node })
     }
@@ -112,7 +112,7 @@ impl Node {
         disk.read_starts().await.ok()??;
         let state = disk.read_register(RETIREMENTS_REGISTER).await.ok()?;
         let retirements: Retirements = decode_record(&state.accepted.value.payload).ok()?;
-        let (set, member) = self.cluster.map.locate_disk(DiskId { node, index });
+        let Role { set, member, .. } = self.cluster.find_local_role(index)?;
         Some(OldDisk {
             set,
             generation: retirements.get_generation(set),
@@ -263,6 +263,12 @@ impl NodeHandler<ReadOldRegisters> for Node {
             states.push(disk.read_register(id).await?);
         }
         Ok(states)
+    }
+}
+
+impl NodeHandler<ListOldUploads> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ListOldUploads) -> DiskResult<Vec<UploadRef>> {
+        self.open_old_disk(&call.disk).await?.list_uploads(call.first_byte).await
     }
 }
 

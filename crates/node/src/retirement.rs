@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, Label};
 use barrow_protocol::messages::{
     EraseRetiredData, ExchangeRetirements, LockDiskForReset, ResetDiskState, RetireDisk,
 };
@@ -32,12 +32,12 @@ impl Node {
     /// Learns the retirements that this node and its peers have stored. It precedes the opening of
     /// the disks and every call to a disk, because the label of an old disk lacks its own retirement.
     pub(crate) async fn load_retirements(self: Arc<Self>) {
-        self.load_labels().await;
+        let labels = self.load_labels().await;
         let cluster = &self.cluster;
         let mut peers: Vec<_> = cluster.map.list_nodes().collect();
         peers.retain(|&peer| peer != cluster.node);
         // The old disks of a whole set may have returned together, so other sets' nodes come first.
-        let own_disks = cluster.get_local_set().disks;
+        let own_disks = cluster.get_local_set().get_disks();
         peers.sort_by_cached_key(|&peer| {
             (own_disks.iter().any(|disk| disk.node == peer), cluster.environment.generate_u64())
         });
@@ -45,20 +45,25 @@ impl Node {
         let results = exchanges.buffer_unordered(STARTUP_PEER_COUNT);
         let replies = results.filter(|result| std::future::ready(result.is_ok()));
         run_with_startup_timeout(PEER_TIMEOUT, replies.take(STARTUP_PEER_COUNT).count()).await;
+        labels.iter().for_each(|(index, label)| self.slots[*index].adopt_moves(label));
         cluster.mark_retirements_loaded();
     }
 
-    async fn load_labels(&self) {
+    async fn load_labels(&self) -> &[(usize, Label)] {
+        let load_label = async |index: usize| Some((index, self.slots[index].load_label().await?));
         let load_all = || async {
-            let mut maps = Vec::new();
-            let loads = FuturesUnordered::from_iter(self.slots.iter().map(|it| it.load_label()));
-            let load_labels = loads.map(|map| maps.extend(map)).count();
+            let mut loaded = Vec::new();
+            let loads = FuturesUnordered::from_iter((0..self.slots.len()).map(load_label));
+            let load_labels = loads.map(|load| loaded.extend(load)).count();
             // The file's worker repeats a read that fails, and reports it.
             let load_file = self.retirements_file.load_retirements();
             run_with_startup_timeout(LABEL_TIMEOUT, join(load_labels, load_file)).await;
+            let (labels, maps): (Vec<_>, Vec<_>) =
+                loaded.into_iter().map(|(index, (label, map))| ((index, label), map)).unzip();
             self.cluster.check_stored_maps(&maps);
+            labels
         };
-        self.labels_loaded.get_or_init(load_all).await;
+        self.labels_loaded.get_or_init(load_all).await
     }
 }
 

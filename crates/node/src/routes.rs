@@ -73,6 +73,10 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<RetireDisk>();
     router.add_node_call::<EraseRetiredData>();
 
+    router.add_node_call::<ExchangeMembership>();
+    router.add_node_call::<SurveyNode>();
+    router.add_node_call::<ListOldUploads>();
+
     router.add_node_call::<FindDisksOfAnyCluster>();
     router.add_node_call::<FindOldDisks>();
     router.add_node_call::<ScanOldIndex>();

@@ -11,24 +11,27 @@ use futures::future::join_all;
 use crate::node::Node;
 
 impl Node {
-    fn get_status(&self) -> NodeStatus {
+    pub(crate) fn get_status(&self) -> NodeStatus {
         NodeStatus {
             name: self.cluster.map.get_node(self.cluster.node).name.clone(),
             error: None,
             disks: self.list_disk_statuses(),
+            spares: self.slots.iter().filter_map(|slot| slot.get_spare_status()).collect(),
             pending_restart_sections: self.pending_restart_sections.lock().clone(),
             clock_offset_seconds: self.cluster.peer_clocks.compare_clocks().find_offset_seconds(),
             uncounted_seconds: self
                 .slots
                 .iter()
-                .filter_map(|slot| slot.get_set().get_uncounted_seconds())
+                .filter_map(|slot| self.cluster.find_latest_generation(slot.get_role()?.set))
+                .filter_map(|set| set.get_uncounted_seconds())
                 .max_by_key(|seconds| seconds.unsigned_abs()),
             workers: self.cluster.workers.list_statuses(),
         }
     }
 
+    /// Covers the disks that have members.
     pub fn list_disk_statuses(&self) -> Vec<DiskStatus> {
-        self.slots.iter().map(|slot| get_disk_status(slot)).collect()
+        self.slots.iter().filter_map(|slot| get_disk_status(slot)).collect()
     }
 }
 

@@ -8,6 +8,7 @@ use futures::FutureExt;
 
 use crate::clocks::{store_counted_times, survey_peer_clocks};
 use crate::expansion::watch_map;
+use crate::moves::{gossip_membership, resolve_address_refusals};
 use crate::node::Node;
 use crate::retirement::gossip_retirements;
 use crate::upgrade::{export_write_version, raise_cluster_version, store_cluster_version};
@@ -21,15 +22,16 @@ impl Node {
                 .environment
                 .spawn_task(store_cluster_version(self.cluster.clone(), slot.clone()));
             let (gateway, retirements_loaded) = (self.gateway.clone(), retirements_loaded.clone());
+            let administration = self.administration.clone();
             self.cluster.environment.spawn_task(async move {
-                let create_opening = |disk: Disk, set| {
+                let create_opening = |disk: Disk, set, role| {
                     if !disk.is_blank() {
                         gateway.cluster.record_formatted_disk();
                     }
-                    MaintainedReplica::new(set, slot.member, disk, gateway.clone())
+                    MaintainedReplica::new(set, role, disk, gateway.clone())
                 };
                 retirements_loaded.await;
-                slot.run_life_cycle(create_opening).await;
+                slot.run_life_cycle(create_opening, || administration.run_spare(&slot)).await;
             });
         }
         let environment = &self.cluster.environment;
@@ -40,6 +42,10 @@ impl Node {
         environment.spawn_task(self.gateway.clone().export_quota_gauges());
         environment.spawn_task(self.gateway.clone().run_key_encryption());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
+        let cluster = self.cluster.clone();
+        environment.spawn_task(retirements_loaded.then(|()| gossip_membership(cluster)));
+        environment.spawn_task(resolve_address_refusals(self.cluster.clone()));
+        environment.spawn_task(self.administration.clone().run_mover());
         environment.spawn_task(survey_peer_clocks(self.clone()));
         environment.spawn_task(store_counted_times(self.clone()));
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));

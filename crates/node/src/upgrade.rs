@@ -72,13 +72,14 @@ pub(crate) async fn export_write_version(cluster: Arc<Cluster>) {
     }
 }
 
-/// Keeps the node's version and retirements in the label of one disk, so that a stalled disk delays no other.
+/// Keeps the node's version, retirements and moves in the label of one disk, so that a stalled disk delays no other.
 pub(crate) async fn store_cluster_version(
     cluster: Arc<Cluster>,
     slot: Arc<DiskSlot<MaintainedReplica>>,
 ) {
     let mut versions = cluster.versions.subscribe_to_changes();
     let mut retirements = cluster.subscribe_to_retirements();
+    let mut membership = cluster.subscribe_to_membership();
     loop {
         if let Some(replica) = slot.get_opening() {
             // A blank disk's first label has the values of its opening, which may be outdated.
@@ -90,6 +91,7 @@ pub(crate) async fn store_cluster_version(
                     () = replica.disk.wait_until_closed() => {}
                     _ = versions.changed() => continue,
                     _ = retirements.changed() => continue,
+                    _ = membership.changed() => continue,
                 }
             }
         }

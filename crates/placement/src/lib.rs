@@ -5,8 +5,11 @@
 
 mod expansion;
 mod map;
+mod members;
 mod planner;
+mod spread;
 
 pub use expansion::{AddedNode, Expansion, ExpansionNumber};
 pub use map::ClusterMap;
 pub use planner::{LayoutError, NodeLayout};
+pub use spread::{Concentration, Fit};

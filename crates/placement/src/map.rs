@@ -95,14 +95,17 @@ impl ClusterMap {
         self.slot_ranges[next_range - 1].set
     }
 
+    /// Returns the disks with which the set was formed. [`Self::resolve_members`] has the current ones.
     pub fn get_members(&self, set: SetId) -> &[DiskId; SET_SIZE] {
         &self.sets[set.0 as usize]
     }
 
+    /// The inverse of [`Self::get_members`].
     pub fn locate_disk(&self, disk: DiskId) -> (SetId, MemberIndex) {
         self.locations[disk.node.0 as usize][usize::from(disk.index)]
     }
 
+    /// Returns false for a disk that is configured as a spare.
     pub fn contains_disk(&self, disk: DiskId) -> bool {
         let node = self.nodes.get(disk.node.0 as usize);
         node.is_some_and(|node| usize::from(disk.index) < node.disk_count)
@@ -131,15 +134,29 @@ impl ClusterMap {
         self.list_nodes().find(|&node| self.get_node(node).name == name)
     }
 
-    /// Returns the id that operators see, such as `store7/disk3`.
+    /// Returns the id that operators see, such as `store7/disk3` or `store7/spare0`. It never changes,
+    /// whichever member the disk has.
     pub fn get_disk_name(&self, disk: DiskId) -> String {
-        format!("{}/disk{}", self.get_node(disk.node).name, disk.index)
+        // A member may have moved to a node of an expansion that this map lacks.
+        let Some(node) = self.nodes.get(disk.node.0 as usize) else {
+            return format!("added node {}/directory {}", disk.node.0, disk.index);
+        };
+        match usize::from(disk.index).checked_sub(node.disk_count) {
+            Some(spare_index) => format!("{}/spare{spare_index}", node.name),
+            None => format!("{}/disk{}", node.name, disk.index),
+        }
     }
 
-    /// The inverse of [`Self::get_disk_name`].
+    /// The inverse of [`Self::get_disk_name`]. Only a node's configuration tells how many spares it
+    /// has, so the result may be one that does not exist.
     pub fn find_disk(&self, name: &str) -> Option<DiskId> {
-        let (node_name, index) = name.rsplit_once("/disk")?;
-        let disk = DiskId { node: self.find_node(node_name)?, index: index.parse().ok()? };
+        let (node_name, disk_name) = name.rsplit_once('/')?;
+        let node = self.find_node(node_name)?;
+        if let Some(number) = disk_name.strip_prefix("spare") {
+            let first_index = self.get_node(node).disk_count as u16;
+            return Some(DiskId { node, index: first_index.checked_add(number.parse().ok()?)? });
+        }
+        let disk = DiskId { node, index: disk_name.strip_prefix("disk")?.parse().ok()? };
         self.contains_disk(disk).then_some(disk)
     }
 

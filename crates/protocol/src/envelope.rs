@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskReport};
 use barrow_types::encoding::{decode_value, encode_value};
-use barrow_types::{MemberIndex, SetGeneration, SetId};
+use barrow_types::{MemberIndex, MoveEpoch, SetGeneration, SetId};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -50,28 +50,48 @@ pub struct MemberAddress {
     pub set: SetId,
     pub generation: SetGeneration,
     pub member: MemberIndex,
+    pub epochs: AddressEpochs,
 }
 
-/// `member` has the generation above its lowest bits, so the addresses of a set that has never been
-/// reset have the bytes of cluster version 2.
+/// The moves that the sender of a message knows of. Both are 0 in a set that has had none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AddressEpochs {
+    /// The latest move of any member. A disk refuses the message if a later target has started.
+    pub set: MoveEpoch,
+    /// The latest move of the addressed member, which tells two disks of one node apart.
+    pub member: MoveEpoch,
+}
+
+/// `set` has the epochs, and `member` the generation, above its lowest bits. An address without
+/// those therefore has the bytes that it had before they existed.
 #[derive(Serialize, Deserialize)]
 struct EncodedAddress {
-    set: SetId,
+    set: SetAndEpochs,
     member: u64,
 }
+
+#[derive(Serialize, Deserialize)]
+struct SetAndEpochs(u128);
 
 const MEMBER_BITS: u32 = 4;
 
 impl From<MemberAddress> for EncodedAddress {
-    fn from(MemberAddress { set, generation, member }: MemberAddress) -> Self {
-        Self { set, member: generation.0 << MEMBER_BITS | member as u64 }
+    fn from(MemberAddress { set, generation, member, epochs }: MemberAddress) -> Self {
+        let fields = [epochs.member, epochs.set, set.0];
+        let set = fields.into_iter().fold(0, |bits, field| bits << u32::BITS | u128::from(field));
+        Self { set: SetAndEpochs(set), member: generation.0 << MEMBER_BITS | member as u64 }
     }
 }
 
 impl From<EncodedAddress> for MemberAddress {
     fn from(EncodedAddress { set, member }: EncodedAddress) -> Self {
-        let generation = SetGeneration(member >> MEMBER_BITS);
-        Self { set, generation, member: (member % (1 << MEMBER_BITS)) as MemberIndex }
+        let get_field = |index| (set.0 >> (index * u32::BITS)) as u32;
+        Self {
+            set: SetId(get_field(0)),
+            generation: SetGeneration(member >> MEMBER_BITS),
+            member: (member % (1 << MEMBER_BITS)) as MemberIndex,
+            epochs: AddressEpochs { set: get_field(1), member: get_field(2) },
+        }
     }
 }
 
@@ -82,6 +102,7 @@ pub enum Rejection {
     Unsupported,
     #[error("the disk is not open, or is still catching up")]
     DiskUnavailable,
+    /// The sender or the node may have missed a move.
     #[error("no disk of the node is member {} of set {}", .0.member, .0.set.0)]
     WrongNode(MemberAddress),
 }

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `catch_up` | Brings the disk up to date before it votes, and keeps it so |
 //! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
+//! | `shard_copy` | Copies a shard from the disk that had the member before a move |
 //! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
 //! | `proposer_queues` | Orders the proposers of a contended register |
 //! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
@@ -30,6 +31,7 @@ mod rebuild;
 mod records;
 mod registers;
 mod replica;
+mod shard_copy;
 mod slot;
 mod state;
 mod upload_load;
@@ -38,4 +40,5 @@ mod write;
 pub use handler::{DiskHandler, NodeHandler, StreamHandler};
 pub use index_scan::{create_name_visitor, list_open_uploads, scan_names, scan_names_within};
 pub use replica::{RepairListener, Replica};
-pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening};
+pub use shard_copy::{CopyError, ShardCopier};
+pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening, get_labelled_position};

@@ -31,8 +31,14 @@ impl DiskHandler<ClaimShard> for Replica {
         if self.disk.get_report().is_full && !inventory.corrupt.contains(&part) {
             return Err(DiskError::Full);
         }
-        let is_granted = self.claims.acquire_claim(upload, part.number);
-        Ok(if is_granted { Claim::Granted } else { Claim::Busy })
+        if !self.claims.acquire_claim(upload, part.number) {
+            return Ok(Claim::Busy);
+        }
+        // A shard that has failed a check here may be a copy of a wrong one.
+        if self.epoch == 0 || inventory.corrupt.contains(&part) {
+            return Ok(Claim::Granted);
+        }
+        Ok(self.copy_claimed_shard(upload, part).await)
     }
 }
 

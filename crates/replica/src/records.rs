@@ -19,7 +19,8 @@ use crate::replica::Replica;
 impl DiskHandler<ListChangedUploads> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ListChangedUploads) -> DiskResult<ChangedUploads> {
         let start_number = self.disk.get_registers().get_starts()?.get_start_number(self.member);
-        let start = (self.disk.get_incarnation(), start_number);
+        // The incarnation differs between epochs, so the cursor does without those bits.
+        let start = (self.disk.get_incarnation(), start_number as u64);
         let after = call.after.filter(|cursor| cursor.start == start);
         let (uploads, offset) = self.disk.list_changed_uploads(after.map(|cursor| cursor.offset));
         Ok(ChangedUploads { uploads, cursor: ChangeCursor { start, offset } })

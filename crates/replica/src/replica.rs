@@ -7,13 +7,14 @@ use barrow_config::StoreConfig;
 use barrow_disk::{Disk, DiskResult, IoClass, ShardPurpose, ShardWriter};
 use barrow_runtime::Environment;
 use barrow_set_client::{SetClient, Workers};
-use barrow_types::{MemberIndex, PartNumber, PartVersion, RegisterId, UploadRef};
+use barrow_types::{MemberIndex, MoveEpoch, PartNumber, PartVersion, RegisterId, Role, UploadRef};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::active_uploads::ActiveUploads;
 use crate::proposer_queues::ProposerQueues;
 use crate::read_limits::ReadLimits;
+use crate::shard_copy::FormerDisks;
 use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
 
 /// How a replica tells repair what has happened to its files.
@@ -32,7 +33,12 @@ pub trait RepairListener: Send + Sync + 'static {
 pub struct Replica {
     pub set: SetClient,
     pub member: MemberIndex,
+    /// The move that gave the member to this disk.
+    pub epoch: MoveEpoch,
     pub disk: Disk,
+    name: String,
+    directory: Option<String>,
+    pub(crate) former_disks: FormerDisks,
     pub opened_at: Instant,
     pub environment: Environment,
     pub config: Arc<StoreConfig>,
@@ -54,18 +60,21 @@ pub struct Replica {
 impl Replica {
     pub fn new(
         set: SetClient,
-        member: MemberIndex,
+        Role { member, epoch, .. }: Role,
         disk: Disk,
         repair_listener: Arc<dyn RepairListener>,
     ) -> Self {
+        let name = set.get_member_name(member);
+        let directory = set.get_member_directory(member).map(str::to_owned);
         Self {
             opened_at: Instant::now(),
             environment: set.environment.clone(),
             config: set.config.clone(),
-            workers: Workers::for_disk(
-                set.get_member_name(member),
-                set.get_member_directory(member),
-            ),
+            workers: Workers::for_disk(&name, directory.as_deref()),
+            former_disks: FormerDisks::default(),
+            name,
+            directory,
+            epoch,
             backlog: Mutex::default(),
             active_uploads: Mutex::default(),
             activity: Activity::default(),
@@ -84,11 +93,11 @@ impl Replica {
 
     /// Returns the disk id that operators see, such as `store7/disk3`.
     pub fn get_name(&self) -> &str {
-        self.set.get_member_name(self.member)
+        &self.name
     }
 
     pub fn get_directory(&self) -> Option<&str> {
-        self.set.get_member_directory(self.member)
+        self.directory.as_deref()
     }
 
     /// Returns whether the disk has caught up.

@@ -1,5 +1,8 @@
 //! Opens one disk, keeps it in service, and reopens it after a failure or a replacement.
+//!
+//! Which member the disk has, if any, changes with the moves that its node learns of.
 
+mod labels;
 mod retirement;
 
 use std::convert::Infallible;
@@ -7,19 +10,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use barrow_disk::{Disk, DiskError, DiskIo, DiskResult, DiskState, Label, Volume, VolumeContents};
-use barrow_placement::ClusterMap;
+use barrow_disk::{
+    Disk, DiskError, DiskIo, DiskResult, DiskState, Label, SpareMarker, Volume, VolumeContents,
+};
 use barrow_protocol::messages::ResetAttempt;
+use barrow_protocol::reports::SpareStatus;
 use barrow_protocol::usage::classify_entry;
 use barrow_set_client::{Cluster, SetClient, Worker};
-use barrow_types::encoding::Versioned;
-use barrow_types::version::ClusterVersion;
-use barrow_types::{DiskId, Incarnation, MemberIndex, SetId};
+use barrow_types::{DiskId, Incarnation, Role};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+pub use self::labels::get_labelled_position;
 use crate::monitor::monitor_disk;
 use crate::replica::Replica;
 
@@ -36,7 +40,7 @@ pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl ClosedDisk {
     const OPENING: Self = Self { state: DiskState::Opening, reason: None, is_retired: false };
 
-    fn new(state: DiskState, reason: impl ToString) -> Self {
+    pub fn new(state: DiskState, reason: impl ToString) -> Self {
         Self { state, reason: Some(reason.to_string()), is_retired: false }
     }
 }
@@ -71,11 +75,11 @@ pub trait Opening: Send + Sync + 'static {
 /// A configured directory, and the disk in it if that is open.
 pub struct DiskSlot<O> {
     pub id: DiskId,
-    pub set_id: SetId,
-    pub member: MemberIndex,
     io: Mutex<DiskIo>,
     cluster: Arc<Cluster>,
     contents: Mutex<Result<Arc<O>, ClosedDisk>>,
+    /// Applies while the disk has no member.
+    spare_status: Mutex<SpareStatus>,
     has_retired_data: AtomicBool,
     /// Held while the disk is opened, formatted or retired, or gets another label.
     transition: tokio::sync::Mutex<Transition>,
@@ -94,14 +98,12 @@ struct Transition {
 
 impl<O: Opening> DiskSlot<O> {
     pub fn new(cluster: Arc<Cluster>, id: DiskId, volume: Volume) -> Self {
-        let (set_id, member) = cluster.map.locate_disk(id);
         Self {
             id,
-            set_id,
-            member,
             io: Mutex::new(DiskIo::new(volume)),
             cluster,
             contents: Mutex::new(Err(ClosedDisk::OPENING)),
+            spare_status: Mutex::default(),
             has_retired_data: AtomicBool::new(false),
             transition: tokio::sync::Mutex::default(),
             abandonment: tokio::sync::Notify::new(),
@@ -112,9 +114,36 @@ impl<O: Opening> DiskSlot<O> {
         self.io.lock().clone()
     }
 
-    /// Returns the latest generation of the disk's set, even if that is pending.
-    pub fn get_set(&self) -> SetClient {
-        self.cluster.get_latest_generation(self.set_id)
+    /// Returns the disk id that operators see, such as `store7/disk3`.
+    pub fn get_name(&self) -> String {
+        self.cluster.map.get_disk_name(self.id)
+    }
+
+    pub fn get_directory(&self) -> Option<&str> {
+        self.cluster.config.disk_directories.get(&self.id).map(String::as_str)
+    }
+
+    /// Returns `None` while the disk is a spare.
+    pub fn get_role(&self) -> Option<Role> {
+        self.cluster.find_local_role(self.id.index)
+    }
+
+    /// Returns the latest generation of the set of `role`, even if that is pending.
+    fn find_set(&self, role: Role) -> Result<SetClient, ClosedDisk> {
+        self.cluster.find_latest_generation(role.set).ok_or(ClosedDisk::OPENING)
+    }
+
+    /// Returns `None` while the disk has a member.
+    pub fn get_spare_status(&self) -> Option<SpareStatus> {
+        self.get_role().is_none().then(|| SpareStatus {
+            id: self.get_name(),
+            path: self.get_directory().map(str::to_owned),
+            ..self.spare_status.lock().clone()
+        })
+    }
+
+    pub fn update_spare_status(&self, update: impl FnOnce(&mut SpareStatus)) {
+        update(&mut self.spare_status.lock());
     }
 
     /// Returns whether the disk keeps files of a retired generation beside its own.
@@ -125,7 +154,9 @@ impl<O: Opening> DiskSlot<O> {
     /// Returns the disk if it is open, even while it catches up, and otherwise why it is not.
     pub fn get_contents(&self) -> Result<Arc<O>, ClosedDisk> {
         let opening = self.contents.lock().clone()?;
-        if opening.get_replica().set.is_retired() { Err(ClosedDisk::OPENING) } else { Ok(opening) }
+        let Replica { set, epoch, .. } = &**opening.get_replica();
+        let has_moved = self.get_role().map(|role| role.epoch) != Some(*epoch);
+        if set.is_retired() || has_moved { Err(ClosedDisk::OPENING) } else { Ok(opening) }
     }
 
     pub fn get_opening(&self) -> Option<Arc<O>> {
@@ -143,14 +174,18 @@ impl<O: Opening> DiskSlot<O> {
         self.cancel_on_abandonment(disk.format_blank_disk()).await
     }
 
-    /// Durably stores the node's cluster version and retirements in the label of the open disk.
+    /// Durably stores the node's cluster version, retirements and moves in the label of the open disk.
     pub async fn update_label(&self) -> DiskResult<()> {
         let _transition = self.transition.lock().await;
         let retirements = self.cluster.get_retirements();
         let Some(opening) = self.get_opening() else { return Ok(()) };
         let version = self.cluster.versions.get_cluster_version();
-        self.cancel_on_abandonment(opening.get_replica().disk.update_label(version, retirements))
-            .await
+        let disk = &opening.get_replica().disk;
+        self.cancel_on_abandonment(async {
+            disk.update_label(version, retirements).await?;
+            disk.store_membership(&self.cluster.get_membership()).await
+        })
+        .await
     }
 
     /// Must enclose the I/O of every call that holds `transition`. A disk that hangs would otherwise
@@ -166,17 +201,12 @@ impl<O: Opening> DiskSlot<O> {
         }
     }
 
-    /// Adopts the retirements in the disk's label, and returns its map, if it is of this cluster.
-    pub async fn load_label(&self) -> Option<ClusterMap> {
-        let contents = self.get_io().inspect_volume().await.ok()?;
-        let VolumeContents::Labelled(label) = &contents else { return None };
-        let map = ClusterMap::from_bytes(&label.cluster_map).ok();
-        _ = self.choose_label(contents);
-        map.filter(|map| map.cluster_id == self.cluster.map.cluster_id)
-    }
-
-    /// Keeps the disk in service. It never returns.
-    pub async fn run_life_cycle(&self, create_opening: impl Fn(Disk, SetClient) -> O) {
+    /// Keeps the disk in service, and runs `run_spare` while it has no member. It never returns.
+    pub async fn run_life_cycle<F: Future<Output = Infallible>>(
+        &self,
+        create_opening: impl Fn(Disk, SetClient, Role) -> O,
+        run_spare: impl Fn() -> F,
+    ) {
         let worker = self.cluster.workers.register_worker(&format!("open-disk{}", self.id.index));
         loop {
             let io = self.get_io();
@@ -184,7 +214,13 @@ impl<O: Opening> DiskSlot<O> {
             let replacement = io.wait_for_replacement(root_id).shared();
             let opening = async {
                 while !io.is_replaced(root_id).await {
-                    self.run_opening(&worker, &create_opening, replacement.clone()).await;
+                    let replacement = replacement.clone();
+                    match self.get_role() {
+                        Some(role) => {
+                            self.run_opening(role, &worker, &create_opening, replacement).await
+                        }
+                        None => self.run_as_spare(run_spare(), replacement).await,
+                    }
                 }
                 // Closing waits only for the registers, but any job that hangs blocks the replacement.
                 io.wait_until_idle().await;
@@ -200,19 +236,58 @@ impl<O: Opening> DiskSlot<O> {
         }
     }
 
-    /// Opens the disk, serves it until it fails or `replacement` is ready, and closes it.
+    async fn wait_for_other_role(&self, role: Option<Role>) {
+        let mut changes = self.cluster.subscribe_to_membership();
+        while self.get_role() == role && changes.changed().await.is_ok() {}
+    }
+
+    /// Runs `task` until the disk gets a member or `replacement` is ready.
+    async fn run_as_spare(
+        &self,
+        task: impl Future<Output = Infallible>,
+        replacement: impl Future<Output = ()>,
+    ) {
+        self.transition.lock().await.disk = None;
+        self.publish_contents(Err(ClosedDisk::OPENING));
+        tokio::select! {
+            biased;
+            () = self.wait_for_other_role(None) => {}
+            () = replacement => {}
+            never = task => match never {},
+        }
+        *self.spare_status.lock() = SpareStatus::default();
+        if let Some(disk) = &self.transition.lock().await.disk {
+            disk.close().await;
+        }
+        // A job of `task` that has started may still delete files.
+        self.get_io().wait_until_idle().await;
+    }
+
+    /// Opens a blank spare, so that it can store shards of the member of `role`. It answers no call.
+    pub async fn open_for_copy(&self, role: Role) -> Result<(Disk, SetClient), ClosedDisk> {
+        let mut transition = self.transition.lock().await;
+        let set = self.find_set(role)?;
+        let contents = self.inspect_contents().await?;
+        let environment = self.cluster.environment.clone();
+        let label = self.create_label(role);
+        let disk = Disk::open(self.get_io(), environment, label, &contents, classify_entry).await?;
+        Ok((transition.disk.insert(disk).clone(), set))
+    }
+
+    /// Opens the disk, serves it until it fails, loses `role` or `replacement` is ready, and closes it.
     async fn run_opening(
         &self,
+        role: Role,
         worker: &Worker,
-        create_opening: impl Fn(Disk, SetClient) -> O,
+        create_opening: impl Fn(Disk, SetClient, Role) -> O,
         replacement: impl Future<Output = ()>,
     ) {
         let mut transition = self.transition.lock().await;
-        let opened = worker.track_step(self.open_disk()).await;
+        let opened = worker.track_step(self.open_disk(role)).await;
         // Status reports why a disk is closed.
         worker.record_success();
         transition.disk = opened.as_ref().ok().map(|(disk, _)| disk.clone());
-        let opened = opened.map(|(disk, set)| Arc::new(create_opening(disk, set)));
+        let opened = opened.map(|(disk, set)| Arc::new(create_opening(disk, set, role)));
         self.publish_contents(opened.clone());
         drop(transition);
         let Ok(opening) = opened else {
@@ -220,10 +295,11 @@ impl<O: Opening> DiskSlot<O> {
         };
         let generation = opening.get_replica().set.generation;
         let mut retirements = self.cluster.subscribe_to_retirements();
-        let retirement = retirements.wait_for(|it| it.get_generation(self.set_id) != generation);
+        let retirement = retirements.wait_for(|known| known.get_generation(role.set) != generation);
         self.publish_contents(Err(tokio::select! {
             biased;
             () = retirement.map(drop) => ClosedDisk::OPENING,
+            () = self.wait_for_other_role(Some(role)) => ClosedDisk::OPENING,
             () = replacement => ClosedDisk::OPENING,
             closed = serve_disk(&opening) => closed,
         }));
@@ -237,25 +313,24 @@ impl<O: Opening> DiskSlot<O> {
         if closed != previous.err()
             && let Some(ClosedDisk { state, reason: Some(reason), .. }) = closed
         {
-            let set = self.get_set();
-            let disk = set.get_member_name(self.member);
-            let directory = set.get_member_directory(self.member);
+            let disk = self.get_name();
+            let directory = self.get_directory();
             tracing::error!(disk, directory, %state, reason, "a disk is out of service");
         }
     }
 
     /// The caller must hold `transition`.
-    async fn open_disk(&self) -> Result<(Disk, SetClient), ClosedDisk> {
+    async fn open_disk(&self, role: Role) -> Result<(Disk, SetClient), ClosedDisk> {
         let Cluster { environment, versions, .. } = &*self.cluster;
         let (contents, label) = loop {
-            let contents = self.get_io().inspect_volume().await?;
-            let label = self.choose_label(contents.clone())?;
+            let contents = self.inspect_contents().await?;
+            let label = self.choose_label(contents.clone(), role)?;
             self.detect_retired_data().await?;
             if !self.has_retired_data() || !self.get_io().finish_retirement(label.clone()).await? {
                 break (contents, label);
             }
         };
-        let set = self.get_set();
+        let set = self.find_set(role)?;
         if label.generation != set.generation {
             let reason = format!(
                 "the disk is from before the reset of set {}, or from an earlier format",
@@ -265,6 +340,9 @@ impl<O: Opening> DiskSlot<O> {
                 is_retired: true,
                 ..ClosedDisk::new(DiskState::Foreign, reason)
             });
+        }
+        if role.epoch > 0 && matches!(contents, VolumeContents::Blank { .. }) {
+            self.prepare_target(role).await?;
         }
         let open_with = |label| {
             Disk::open(self.get_io(), environment.clone(), label, &contents, classify_entry)
@@ -282,63 +360,22 @@ impl<O: Opening> DiskSlot<O> {
         Ok((disk?, set))
     }
 
+    /// Precedes the first opening of the target of a move.
+    async fn prepare_target(&self, role: Role) -> DiskResult<()> {
+        let io = self.get_io();
+        let own_marker = SpareMarker::Copy(role.set, role.member);
+        if io.read_spare_marker().await?.is_some_and(|marker| marker != own_marker) {
+            io.erase_marked_files().await?;
+        }
+        // Once this disk has started, the set refuses the nodes that have missed the move.
+        self.cluster.announce_membership().await;
+        Ok(())
+    }
+
     async fn detect_retired_data(&self) -> DiskResult<()> {
         let directories = self.get_io().list_retired_directories().await?;
         self.has_retired_data.store(!directories.is_empty(), Ordering::Relaxed);
         Ok(())
-    }
-
-    /// Returns the stored label, whose version and retirements it adopts, or a new one for a blank
-    /// disk. Fails if `contents` must not be written.
-    fn choose_label(&self, contents: VolumeContents) -> Result<Label, ClosedDisk> {
-        let Cluster { map, config, environment, versions, .. } = &*self.cluster;
-        match contents {
-            VolumeContents::Labelled(label) => {
-                if let Some(conflict) = self.find_label_conflict(&label) {
-                    return Err(ClosedDisk::new(DiskState::Foreign, conflict));
-                }
-                versions
-                    .merge_version(label.cluster_version)
-                    .map_err(|error| ClosedDisk::new(DiskState::Foreign, error))?;
-                self.cluster.adopt_retirements(&label.retirements);
-                Ok(label)
-            }
-            VolumeContents::Unknown(reason) => Err(ClosedDisk::new(DiskState::Foreign, reason)),
-            VolumeContents::Blank { is_mount_point: false }
-                if config.storage.require_mount_point =>
-            {
-                let reason =
-                    "the directory is not a mount point, and storage.require_mount_point is true";
-                Err(ClosedDisk::new(DiskState::Unmounted, reason))
-            }
-            VolumeContents::Blank { .. } => Ok(Label {
-                disk: self.id,
-                member: self.member,
-                incarnation: Incarnation(environment.generate_u64()),
-                cluster_map: map.to_bytes(),
-                cluster_version: ClusterVersion::OLDEST,
-                generation: self.get_set().generation,
-                retirements: self.cluster.get_retirements(),
-                optional: Default::default(),
-            }),
-        }
-    }
-
-    fn find_label_conflict(&self, label: &Label) -> Option<String> {
-        let stored_map = match ClusterMap::from_bytes(&label.cluster_map) {
-            Ok(stored_map) => stored_map,
-            Err(error) => return Some(error.to_string()),
-        };
-        if label.disk == self.id {
-            return self.cluster.map.find_conflict(&stored_map);
-        }
-        // A label has the map of the expansion that added its own node.
-        self.cluster.map.find_extension_conflict(&stored_map).or_else(|| {
-            let name = stored_map.get_disk_name(label.disk);
-            let directory = self.cluster.config.disk_directories.get(&label.disk);
-            let advice = directory.map(|directory| format!(", which belongs at {directory}"));
-            Some(format!("the disk is labelled as {name}{}", advice.unwrap_or_default()))
-        })
     }
 }
 
@@ -353,6 +390,8 @@ async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
         replica.environment.spawn_scoped(monitor_disk(replica.clone())),
         replica.environment.spawn_scoped(replica.clone().run_read_checks()),
     ];
+    let _search_task = (replica.epoch > 0)
+        .then(|| replica.environment.spawn_scoped(replica.clone().search_former_disks()));
     let _other_tasks = opening.start_workers();
     tokio::select! {
         biased;

@@ -38,6 +38,16 @@ impl SetClient {
         self.has_live_member(MemberSet::from_iter([member])).await
     }
 
+    /// Returns whether one of this node's members must run `worker` for the set.
+    pub async fn is_coordinated_locally(&self, worker: &Worker) -> bool {
+        for member in MemberSet::ALL.iter() {
+            if self.is_local(member) && self.is_coordinator(member, worker).await {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Returns whether a member that is not behind reaches more members than this node. That member
     /// or one like it is then a coordinator too, and has the truer view of the set.
     pub async fn has_better_connected_member(&self, worker: &Worker) -> bool {

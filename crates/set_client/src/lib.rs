@@ -37,6 +37,7 @@ mod write;
 
 pub use barrow_hashing::Crc64;
 pub use barrow_runtime::{Worker, Workers};
+pub use client::members::Members;
 pub use client::{MemberReplies, SetClient};
 pub use cluster::{ABSENCE_TIMEOUT, Cluster, ClusterOptions, SharedRead, UpgradeError};
 pub use counted_time::CLOCK_STORE_INTERVAL;

@@ -103,7 +103,8 @@ impl PeerClocks {
         let replies = set.call_members(peers, &ReadClock).take_until(sleep(REPLY_TIMEOUT));
         let readings = replies.filter_map(|(member, reply)| async move {
             let reading = Reading(reply.ok()?.value, Instant::now());
-            (reading.1 - requested_at <= REPLY_TIMEOUT).then(|| (set.disks[member].node, reading))
+            (reading.1 - requested_at <= REPLY_TIMEOUT)
+                .then(|| (set.get_disk(member).node, reading))
         });
         let readings: BTreeMap<_, _> = readings.collect().await;
         let has_answer = !readings.is_empty();

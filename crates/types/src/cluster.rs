@@ -20,11 +20,11 @@ pub struct ClusterId(pub [u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 
-/// A disk's position in the cluster map. A replacement disk keeps it.
+/// A disk's position in its node's configuration. A replacement disk keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskId {
     pub node: NodeId,
-    /// Index among the disks of `node`.
+    /// Index among the disks of `node`, which its spares follow.
     pub index: u16,
 }
 

@@ -16,6 +16,7 @@ mod key;
 mod limit;
 mod lock;
 mod manifest;
+mod membership;
 mod object;
 pub mod optional_fields;
 mod part;
@@ -34,6 +35,7 @@ pub use key::{InvalidUploadId, ObjectKey, RegisterId, UploadId, UploadRef, is_va
 pub use limit::{Limit, shrink_limits};
 pub use lock::{ObjectLock, Retention, RetentionMode};
 pub use manifest::{Manifest, ManifestFields};
+pub use membership::{Membership, Move, MoveCause, MoveEpoch, Role};
 pub use object::{ETag, Holders, ObjectAttributes, ObjectData, ObjectInfo};
 pub use part::{
     EncodedPartFields, MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartFields, PartInfo,

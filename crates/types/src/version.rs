@@ -40,6 +40,8 @@ impl Feature {
     pub const SALVAGE_EXPORT: Self = Self { first_version: 5 };
     /// The message that selects the errno of injected faults.
     pub const FAULT_ERRNO: Self = Self { first_version: 5 };
+    /// A member may move to another disk, which gives labels, addresses and start numbers an epoch.
+    pub const MEMBER_MOVES: Self = Self { first_version: 5 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

@@ -13,6 +13,7 @@
 //! | `model` | Records all replies, and checks them after each round | |
 //! | `checks` | Compares answers with the drives, and waits for convergence | Call it from `run` |
 //! | `lost_sets` | A final phase that loses, resets and salvages whole sets | |
+//! | `moves` | A final phase in which members move to spares | |
 //! | `run` | The phases of a seed | |
 //!
 //! Each seed draws its own cluster, small limits and subset of the operations, and each of its
@@ -25,6 +26,7 @@ mod client;
 mod faults;
 mod lost_sets;
 mod model;
+mod moves;
 mod operations;
 mod run;
 #[cfg(test)]

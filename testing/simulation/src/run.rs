@@ -30,6 +30,7 @@ use crate::checks::wrong_shards::check_wrong_shards;
 use crate::faults::inject_faults;
 use crate::lost_sets::check_lost_sets;
 use crate::model::Key;
+use crate::moves::check_moves;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
 use crate::operations::expiry::start_and_stop_expiry;
@@ -45,6 +46,8 @@ use crate::world::{Parameters, Random, World};
 
 /// These seeds all check addressing and end with the check of P4. The others draw their final check.
 pub const SURVIVOR_SEEDS: Range<u64> = 1_000_000_000..1_000_000_300;
+/// The seeds from this one on all end with moves of members.
+const FIRST_MOVE_SEED: u64 = 2_000_000_000;
 
 const ROUND_WINDOWS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30)];
@@ -58,7 +61,7 @@ pub fn run_seed(seed: u64) -> Result<u64> {
         seed,
         |_| {},
         async |world| {
-            run_phases(&Workload::generate(world), SURVIVOR_SEEDS.contains(&seed)).await?;
+            run_phases(&Workload::generate(world), seed).await?;
             Ok(world.random.generate_u64())
         },
     )
@@ -83,13 +86,15 @@ pub fn run_in_world<T>(
         tokio::select! {
             biased;
             () = world.task_panic.cancelled() => bail!("a task of a node panicked"),
+            never = world.follow_moves() => never,
             result = Box::pin(run(world)) => result,
             never = observe_recoveries(world) => never,
         }
     })
 }
 
-async fn run_phases(workload: &Workload<'_>, is_survivor_seed: bool) -> Result<()> {
+async fn run_phases(workload: &Workload<'_>, seed: u64) -> Result<()> {
+    let is_survivor_seed = SURVIVOR_SEEDS.contains(&seed);
     let (world, random) = (workload.world, &workload.world.random);
     prepare_cluster(workload).await?;
     if is_survivor_seed || random.generate_bool(0.1) {
@@ -116,6 +121,7 @@ async fn run_phases(workload: &Workload<'_>, is_survivor_seed: bool) -> Result<(
     }
     match is_survivor_seed {
         true => check_eight_survivors(workload, &objects).await?,
+        false if seed >= FIRST_MOVE_SEED => Box::pin(check_moves(workload)).await?,
         false => run_final_check(workload, &objects).await?,
     }
     workload.check_replies()
@@ -129,7 +135,7 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         && !world.may_have_wrong_set_clock();
     tracing::info!("the final check begins");
     let (key, quiet_key) = (&workload.keys[0], &workload.keys[3]);
-    match world.random.generate_in(..37) {
+    match world.random.generate_in(..43) {
         0..2 => check_full_cluster(workload, objects).await,
         2 | 3 => check_wrong_shards(workload).await,
         4 | 5 if world.sets.len() > 1 => check_last_free_set(workload, bucket).await,
@@ -149,6 +155,7 @@ async fn run_final_check(workload: &Workload<'_>, objects: &[StoredObject<'_>]) 
         31 | 32 => check_reports_with_late_messages(workload, key).await,
         33 | 34 => check_reports_of_returning_members(workload, key).await,
         35 | 36 => check_reports_of_known_damage(workload, key).await,
+        37..43 => Box::pin(check_moves(workload)).await,
         _ => check_eight_survivors(workload, objects).await,
     }
 }

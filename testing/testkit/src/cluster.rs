@@ -27,6 +27,7 @@ pub struct Node {
     /// The URL of the S3 API.
     pub endpoint: String,
     pub disks: Vec<Disk>,
+    pub spares: Vec<Disk>,
     pub log_path: PathBuf,
     /// The program and arguments that [`Cluster::start_node`] runs.
     pub command: Vec<String>,
@@ -34,11 +35,12 @@ pub struct Node {
 
 impl Node {
     pub(crate) fn new(index: usize, description: NodeDescription, directory: &Path) -> Self {
-        let NodeDescription { name, endpoint, command, disks, .. } = description;
+        let NodeDescription { name, endpoint, command, disks, spares, .. } = description;
         let build_disk = |DiskDescription { id, path }| Disk { id, path, node_index: index };
-        let disks = disks.into_iter().map(build_disk).collect();
+        let [disks, spares] =
+            [disks, spares].map(|list| list.into_iter().map(build_disk).collect());
         let log_path = directory.join(format!("node{index}/server.log"));
-        Self { name, endpoint, disks, log_path, command }
+        Self { name, endpoint, disks, spares, log_path, command }
     }
 
     pub fn get_endpoint(&self) -> Endpoint {

@@ -55,7 +55,8 @@ impl Cluster {
     }
 
     pub fn find_disk(&self, id: &str) -> Result<&Disk> {
-        let disk = self.list_disks().into_iter().find(|disk| disk.id == id);
+        let spares = self.nodes.iter().flat_map(|node| &node.spares);
+        let disk = self.list_disks().into_iter().chain(spares).find(|disk| disk.id == id);
         disk.with_context(|| format!("the cluster has no disk {id:?}"))
     }
 

@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod dashboard;
+mod drain;
 mod keys;
 mod listing;
 mod maintenance;
@@ -87,6 +88,12 @@ pub enum AdminCommand {
     Repair(maintenance::MaintenanceArguments),
     /// Read and check every shard of the cluster or of one disk now. Scrub also runs by itself
     Scrub(maintenance::ScrubArguments),
+    /// Move the members of disks or nodes to spares, by copying their shards while they serve
+    Drain(drain::DrainArguments),
+    /// Keep spares from taking over, for planned work that lasts longer than repair.spare_delay
+    SuspendSpares(ConfigArgument),
+    /// Let spares take over again
+    ResumeSpares(ConfigArgument),
     /// Create an access key that works on every node at once, and print its secret
     CreateKey(keys::CreateKeyArguments),
     /// Show every access key with its state, rights and expiry
@@ -163,6 +170,9 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         AdminCommand::DeleteLost(arguments) => return risks::delete_lost_objects(arguments).await,
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
+        AdminCommand::Drain(arguments) => drain::run_drain(arguments).await?,
+        AdminCommand::SuspendSpares(config) => drain::suspend_spares(config, true).await?,
+        AdminCommand::ResumeSpares(config) => drain::suspend_spares(config, false).await?,
         AdminCommand::CreateKey(arguments) => keys::create_key(arguments).await?,
         AdminCommand::ListKeys(report) => keys::print_keys(report).await?,
         AdminCommand::RevokeKey(arguments) => access::revoke_key(arguments).await?,

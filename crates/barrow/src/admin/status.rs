@@ -11,7 +11,7 @@ use barrow_admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
 use barrow_protocol::reports::{
-    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus,
+    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus, MoveStatus,
 };
 use barrow_protocol::usage::BucketUsages;
 use barrow_types::READ_QUORUM;
@@ -126,6 +126,14 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Health   {headline}")?;
     writeln!(output, "Nodes    {up_count} of {} up, version {versions}", cluster.nodes.len())?;
     writeln!(output, "Disks    {}", describe_disks(cluster))?;
+    let MoveStatus { spare_count, ready_spare_count, drains, .. } = &cluster.moves;
+    if *spare_count > 0 || !drains.is_empty() {
+        let drain_count = drains.len();
+        writeln!(
+            output,
+            "Spares   {ready_spare_count} of {spare_count} ready, {drain_count} reserved for drains"
+        )?;
+    }
     writeln!(output, "Sets     {healthy_set_count} of {} healthy", cluster.sets.len())?;
     let [free, total] = [report.usable_free_bytes, report.usable_bytes].map(format_bytes);
     writeln!(output, "Space    {free} free for objects, of {total}")?;

@@ -117,7 +117,9 @@ fn reject_conflict(config: &Config, conflict: Option<String>) -> Result<()> {
 async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTreeSet<NodeId>> {
     let nodes =
         config.map.list_nodes().filter(|&node| named_node.is_none_or(|named| named == node));
-    let list_disks = |node| config.map.list_disks(node).zip(&config.get_node(node).disks);
+    let list_disks = |node| {
+        (0..).map(move |index| DiskId { node, index }).zip(config.get_node(node).list_directories())
+    };
     let disks: BTreeMap<_, _> = nodes.flat_map(list_disks).collect();
     let directories: BTreeSet<_> = disks.values().copied().collect();
     let labels = join_all(directories.iter().map(|directory| read_label(directory))).await;
@@ -197,7 +199,8 @@ async fn check_local_node(
 async fn is_node_running(config: &Config, node: NodeId, is_offline: bool) -> bool {
     let is_locked = |path| File::open(path).is_ok_and(|file| file.try_lock_shared().is_err());
     let call_node = async { AdminClient::new(config)?.call_node(node, &GetNodeReport).await };
-    config.get_node(node).disks.iter().any(is_locked) || !is_offline && call_node.await.is_ok()
+    config.get_node(node).list_directories().any(is_locked)
+        || !is_offline && call_node.await.is_ok()
 }
 
 /// Returns the number of nodes in the cluster's map, or 0 if no node answers.

@@ -1,6 +1,7 @@
 //! Generates and edits the text of a configuration file.
 
 use std::net::IpAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use barrow_config::{DEFAULT_RPC_PORT, DEFAULT_S3_PORT, NodeConfig};
@@ -101,8 +102,13 @@ fn create_node_table(node: &NodeConfig) -> Table {
     if node.expansion > 0 {
         table["expansion"] = value(i64::from(node.expansion));
     }
-    table["disks"] =
-        value(node.disks.iter().map(|path| path.display().to_string()).collect::<Array>());
+    let format_paths = |paths: &[PathBuf]| {
+        value(Array::from_iter(paths.iter().map(|path| path.display().to_string())))
+    };
+    table["disks"] = format_paths(&node.disks);
+    if !node.spares.is_empty() {
+        table["spares"] = format_paths(&node.spares);
+    }
     table
 }
 

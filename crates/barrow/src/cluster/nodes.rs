@@ -18,6 +18,9 @@ pub struct NodeArguments {
     /// Mount points of each node's disks. {node} stands for the node's name
     #[arg(long, required = true, num_args = 1.., value_name = "LIST", value_parser = parse_name_list)]
     disks: Vec<NameList>,
+    /// Mount points of each node's spares: empty disks that take over from failed ones
+    #[arg(long, num_args = 1.., value_name = "LIST", value_parser = parse_name_list)]
+    spares: Vec<NameList>,
     /// Assign each COUNT consecutive hosts to one rack, so that sets span the racks evenly
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..))]
     hosts_per_rack: Option<u16>,
@@ -32,12 +35,12 @@ pub struct NodeArguments {
 impl NodeArguments {
     /// Returns the nodes that follow `existing_nodes`.
     pub fn build_nodes(&self, existing_nodes: &[NodeConfig]) -> Result<Vec<NodeConfig>> {
-        let disks = flatten_lists(&self.disks);
+        let paths = [&self.disks, &self.spares].map(|lists| flatten_lists(lists)).concat();
         ensure!(
-            self.nodes_per_host == 1 || disks.iter().all(|disk| disk.contains("{node}")),
-            "with --nodes-per-host, each path of --disks must contain {{node}}"
+            self.nodes_per_host == 1 || paths.iter().all(|path| path.contains("{node}")),
+            "with --nodes-per-host, each path of --disks and --spares must contain {{node}}"
         );
-        self.build_host_nodes(existing_nodes, &disks)
+        self.build_host_nodes(existing_nodes, str::to_owned)
     }
 
     /// Like [`Self::build_nodes`], for `cluster up`. The hosts only name the nodes, which get the
@@ -47,8 +50,7 @@ impl NodeArguments {
             let directory = if disk.contains("{node}") { "" } else { "{node}" };
             Path::new(directory).join(disk).display().to_string()
         };
-        let disks: Vec<_> = flatten_lists(&self.disks).into_iter().map(get_template).collect();
-        let mut nodes = self.build_host_nodes(existing_nodes, &disks)?;
+        let mut nodes = self.build_host_nodes(existing_nodes, get_template)?;
         let used_ports = existing_nodes.iter().flat_map(|node| [node.s3_port, node.rpc_port]);
         let next_port = used_ports.max().unwrap_or_default().saturating_add(1);
         let ports = assign_ports(self.base_port.unwrap_or(next_port), nodes.len().try_into()?)?;
@@ -60,10 +62,11 @@ impl NodeArguments {
         Ok(nodes)
     }
 
+    /// `get_template` converts a path of the options to one in which `{node}` stands for a name.
     fn build_host_nodes(
         &self,
         existing_nodes: &[NodeConfig],
-        disks: &[impl AsRef<str>],
+        get_template: impl Fn(&str) -> String,
     ) -> Result<Vec<NodeConfig>> {
         let default_port = existing_nodes.first().map_or(DEFAULT_S3_PORT, |node| node.s3_port);
         let ports = assign_ports(self.base_port.unwrap_or(default_port), self.nodes_per_host)?;
@@ -79,9 +82,21 @@ impl NodeArguments {
             for (node_index, (s3_port, rpc_port)) in ports.clone().enumerate() {
                 let suffix = if is_host_shared { format!("-{node_index}") } else { String::new() };
                 let name = host.trim_start_matches(':').replace(':', "-") + &suffix;
-                let disks = disks.iter().map(|disk| disk.as_ref().replace("{node}", &name).into());
-                let (host, rack, disks) = (host.to_owned(), rack.clone(), disks.collect());
-                nodes.push(NodeConfig { name, host, s3_port, rpc_port, rack, disks, expansion });
+                let [disks, spares] = [&self.disks, &self.spares].map(|lists| {
+                    let templates = flatten_lists(lists).into_iter().map(&get_template);
+                    templates.map(|template| template.replace("{node}", &name).into()).collect()
+                });
+                let (host, rack) = (host.to_owned(), rack.clone());
+                nodes.push(NodeConfig {
+                    name,
+                    host,
+                    s3_port,
+                    rpc_port,
+                    rack,
+                    disks,
+                    spares,
+                    expansion,
+                });
             }
         }
         Ok(nodes)

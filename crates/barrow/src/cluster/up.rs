@@ -12,14 +12,14 @@ use barrow_admin::calls::FormatCluster;
 use barrow_config::{
     ClusterDescription, Config, DEFAULT_S3_PORT, DiskDescription, NodeConfig, NodeDescription,
 };
-use barrow_types::{NodeId, SET_SIZE};
+use barrow_types::{DiskId, NodeId, SET_SIZE};
 use clap::{Args, value_parser};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
-use toml_edit::DocumentMut;
+use toml_edit::{Array, DocumentMut};
 
 use super::document::{Setting, apply_settings, assign_ports, create_document};
 use super::files::{CONFIG_FILE_NAME, FileMode, read_file, write_file, write_secrets};
@@ -45,6 +45,9 @@ pub struct UpArguments {
     /// Disks of each node [default: the fewest that fill whole sets of 12]
     #[arg(long, value_name = "D", value_parser = value_parser!(u8).range(1..))]
     disks_per_node: Option<u8>,
+    /// Spares of each node: empty disks that take over from failed ones. A second run can add more [default: 0]
+    #[arg(long, value_name = "S")]
+    spares_per_node: Option<u8>,
     /// The first of N S3 ports, which N node-to-node ports follow [default: 9000]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -97,6 +100,9 @@ fn prepare_config(arguments: &UpArguments, directory: &Path) -> Result<Config> {
     let is_new = !path.exists();
     let mut document =
         if is_new { create_local_document(arguments)? } else { reopen_document(arguments, &path)? };
+    if let Some(spare_count) = arguments.spares_per_node {
+        add_spares(&mut document, &path, spare_count.into())?;
+    }
     if arguments.tls {
         apply_settings(&mut document, &["s3", "rpc"].map(|key| Setting::new("tls", key, true)))?;
     }
@@ -127,6 +133,7 @@ fn create_local_document(arguments: &UpArguments) -> Result<DocumentMut> {
         rpc_port,
         rack: None,
         disks: (0..disk_count).map(|disk| format!("node{index}/disk{disk}").into()).collect(),
+        spares: Vec::new(),
         expansion: 0,
     };
     let nodes: Vec<_> = ports.enumerate().map(create_node).collect();
@@ -137,6 +144,24 @@ fn create_local_document(arguments: &UpArguments) -> Result<DocumentMut> {
     ];
     apply_settings(&mut document, &settings)?;
     Ok(document)
+}
+
+/// Gives each node `spare_count` spares. It removes none, because one may have a member.
+fn add_spares(document: &mut DocumentMut, path: &Path, spare_count: usize) -> Result<()> {
+    let nodes = Config::parse_text(&document.to_string(), path)?.nodes;
+    for (index, NodeConfig { name, spares, .. }) in nodes.iter().enumerate() {
+        ensure!(
+            spares.len() <= spare_count,
+            "--spares-per-node {spare_count}: {name} has {}, and spares cannot be removed",
+            spares.len()
+        );
+        for number in spares.len()..spare_count {
+            let item = document["nodes"][index]["spares"].or_insert(Array::new().into());
+            let paths = item.as_array_mut().expect("a valid configuration has a list of spares");
+            paths.push(format!("{name}/spare{number}"));
+        }
+    }
+    Ok(())
 }
 
 /// Keeps the user's edits. The ports may change, but the layout may not.
@@ -274,10 +299,14 @@ struct NodeProcess {
 
 impl NodeProcess {
     fn spawn(config: &Config, node: NodeId, directory: &Path) -> Result<Self> {
-        let NodeConfig { name, disks, .. } = config.get_node(node);
+        let NodeConfig { name, disks, spares, .. } = config.get_node(node);
         let node_directory = directory.join(name);
         // A directory that cannot be created is a failed disk, which the node reports.
-        disks.iter().chain([&node_directory]).for_each(|path| _ = fs::create_dir_all(path));
+        disks
+            .iter()
+            .chain(spares)
+            .chain([&node_directory])
+            .for_each(|path| _ = fs::create_dir_all(path));
         let log_path = node_directory.join("server.log");
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
@@ -300,8 +329,8 @@ impl NodeProcess {
             .kill_on_drop(true)
             .spawn()
             .with_context(|| format!("cannot start {name}"))?;
-        let describe_disk = |(id, path): (_, &PathBuf)| DiskDescription {
-            id: config.map.get_disk_name(id),
+        let describe_disk = |(index, path): (usize, &PathBuf)| DiskDescription {
+            id: config.map.get_disk_name(DiskId { node, index: index as u16 }),
             path: path.clone(),
         };
         let description = NodeDescription {
@@ -309,7 +338,8 @@ impl NodeProcess {
             endpoint: config.get_endpoint(node),
             pid: child.id().expect("the child has not been awaited"),
             command,
-            disks: config.map.list_disks(node).zip(disks).map(describe_disk).collect(),
+            disks: (0..).zip(disks).map(describe_disk).collect(),
+            spares: (disks.len()..).zip(spares).map(describe_disk).collect(),
         };
         Ok(Self { child, description, log_path })
     }

@@ -169,7 +169,7 @@ fn start_node(
         let volume = Volume::from_directory(directory);
         if config.faults.enabled { volume.with_fault_injection() } else { volume }
     };
-    let volumes = config.get_node(node).disks.iter().map(create_volume).collect();
+    let volumes = config.get_node(node).list_directories().map(create_volume).collect();
     let expansion_number = config.get_node(node).expansion;
     let options = ClusterOptions {
         node,

@@ -43,6 +43,7 @@ mod second_format;
 mod secondary_pools;
 mod setup;
 mod slow_readers;
+mod spares;
 mod state_file;
 mod status;
 mod stop_check;

@@ -94,7 +94,8 @@ impl ConfigFile {
     fn resolve_paths(&mut self, base_directory: &Path) {
         let key_secrets = self.access_keys.iter_mut().filter_map(|key| key.secret.get_path_mut());
         let secrets = key_secrets.chain(self.cluster.secret.get_path_mut());
-        let disks = self.nodes.iter_mut().flat_map(|node| &mut node.disks);
+        let disks =
+            self.nodes.iter_mut().flat_map(|node| node.disks.iter_mut().chain(&mut node.spares));
         let tls_files = self.tls.iter_mut().flat_map(TlsConfig::list_paths_mut);
         for path in secrets.chain(disks).chain(tls_files) {
             *path = base_directory.join(&path);
@@ -112,7 +113,7 @@ pub struct StoreConfig {
     pub scrub: ScrubConfig,
     pub garbage: GarbageConfig,
     pub storage: StorageConfig,
-    /// The directories of all nodes' disks, for messages.
+    /// The directories of all nodes' disks and spares, for messages.
     pub disk_directories: BTreeMap<DiskId, String>,
 }
 
@@ -151,10 +152,11 @@ impl Config {
         file.resolve_paths(path.parent().unwrap_or(path));
         let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;
         let map = epochs[epochs.len() - 1].clone();
-        let disks = map.list_nodes().flat_map(|node| map.list_disks(node));
-        let directories = file.nodes.iter().flat_map(|node| &node.disks);
-        let disk_directories =
-            disks.zip(directories.map(|path| path.display().to_string())).collect();
+        let directories = map.list_nodes().zip(&file.nodes).flat_map(|(node, config)| {
+            let disks = (0..).map(move |index| DiskId { node, index });
+            disks.zip(config.list_directories().map(|path| path.display().to_string()))
+        });
+        let disk_directories = directories.collect();
         let ConfigFile { placement, write, read, repair, scrub, garbage, storage, .. } = file;
         Ok(Self {
             path: path.to_owned(),
@@ -183,6 +185,11 @@ impl Config {
 
     pub fn get_node(&self, node: NodeId) -> &NodeConfig {
         &self.nodes[node.0 as usize]
+    }
+
+    /// Returns the disk or spare with the id `name`, such as `store7/disk3`.
+    pub fn find_disk(&self, name: &str) -> Option<DiskId> {
+        self.map.find_disk(name).filter(|disk| self.store.disk_directories.contains_key(disk))
     }
 
     /// Returns the map with which `node` starts, and which its disks store.

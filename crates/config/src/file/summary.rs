@@ -90,6 +90,8 @@ impl ConfigFile {
                 0 => "nodes".to_owned(),
                 number => format!("nodes of expansion {number}"),
             };
+            let spare_counts: Vec<_> = group.iter().map(|node| node.spares.len()).collect();
+            texts.push((format!("spares of the {section}"), format!("{spare_counts:?}")));
             texts.push((section, format!("{addresses:?}")));
         }
         let other_digests =

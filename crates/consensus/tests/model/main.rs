@@ -5,6 +5,7 @@
 
 mod client;
 mod member;
+mod moves;
 mod scenario;
 mod start_numbers;
 mod system;

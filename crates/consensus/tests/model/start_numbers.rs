@@ -3,7 +3,7 @@
 //! Promises, accepts, shard commits, markers and manifests are all counted by [`Tally`]. Smaller
 //! sets cannot erase a start, so the disks act in groups that form the real quorum sizes.
 
-use barrow_consensus::{StartVector, Tally};
+use barrow_consensus::{StartNumber, StartVector, Tally};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const GROUP_SIZES: [usize; 4] = [1, 3, 4, 4];
@@ -102,7 +102,7 @@ struct Group {
     has_effect: bool,
     is_lost: bool,
     starts: StartVector,
-    chosen_number: u64,
+    chosen_number: StartNumber,
     /// Whether fewer than 9 members have stored `chosen_number`.
     is_read_only: bool,
 }

@@ -192,8 +192,7 @@ impl Disk {
         if !self.is_labelled() {
             let label = self.0.stored_label.lock().clone();
             self.run_job(IoClass::Metadata, move |disk, file_system| {
-                disk.write_root_record(file_system, LABEL_FILE, &label)?;
-                opening::supersede_orphans(file_system)
+                disk.write_first_label(file_system, &label)
             })
             .await?;
             self.0.is_labelled.store(true, Ordering::SeqCst);
@@ -212,8 +211,7 @@ impl Disk {
         let job = move |file_system: &dyn FileSystem| {
             disk.check_token(file_system)?;
             disk.0.registers.format(file_system)?;
-            disk.write_root_record(file_system, LABEL_FILE, &disk.0.label)?;
-            opening::supersede_orphans(file_system)
+            disk.write_first_label(file_system, &disk.0.label)
         };
         self.0.io.run_job(IoClass::Metadata, job).await
     }
@@ -407,6 +405,13 @@ impl Disk {
     fn mark_replaced(&self) -> DiskError {
         self.0.closed.cancel();
         DiskError::Io("the disk was emptied, unmounted or replaced".into())
+    }
+
+    fn write_first_label(&self, file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
+        self.check_token(file_system)?;
+        crate::spare::remove_spare_markers(file_system)?;
+        self.write_root_record(file_system, LABEL_FILE, label)?;
+        opening::supersede_orphans(file_system)
     }
 
     fn write_root_record(

@@ -24,6 +24,8 @@ pub const DAMAGE_FILE: &str = "damage";
 pub const FAILED_READS_FILE: &str = "failed-reads";
 pub const RETIRED_DIRECTORY: &str = "retired";
 pub const SCRUB_FILE: &str = "scrub";
+/// Starts the name of a [`crate::SpareMarker`].
+pub const SPARE_MARKER_PREFIX: &str = "spare-";
 pub const TEMPORARY_DIRECTORY: &str = "tmp";
 pub const UNDECODABLE_FILE: &str = "undecodable";
 pub const UPLOADS_DIRECTORY: &str = "uploads";
@@ -52,7 +54,9 @@ pub fn is_root_name(name: &str) -> bool {
         "lost+found",
     ];
     names.contains(&name)
-        || [TOKEN_PREFIX, DATABASE_PATH].iter().any(|prefix| name.starts_with(prefix))
+        || [TOKEN_PREFIX, DATABASE_PATH, SPARE_MARKER_PREFIX]
+            .iter()
+            .any(|prefix| name.starts_with(prefix))
 }
 
 /// Returns the directory of the uploads whose register id starts with `first_byte`.

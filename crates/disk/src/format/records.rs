@@ -10,7 +10,8 @@ use barrow_types::encoding::{DecodeError, Versioned, encode_current_version, mig
 use barrow_types::optional_fields::OptionalFields;
 use barrow_types::version::ClusterVersion;
 use barrow_types::{
-    DiskId, Incarnation, MemberIndex, PartInfo, Retirements, SetGeneration, Timestamp, UploadRef,
+    DiskId, Incarnation, MemberIndex, Membership, PartInfo, Retirements, SetGeneration, SetId,
+    Timestamp, UploadRef,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,15 @@ pub struct Label {
 barrow_types::optional_fields! {
     /// The fields that the label has gained since its last format version.
     #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-    pub struct LabelFields {}
+    pub struct LabelFields {
+        /// The disk's set, if a move has given it its member. The map has that of any other disk.
+        50 => pub set: Option<SetId>,
+        /// The moves of all sets, as far as the disk's node knew them.
+        51 => pub membership: Membership,
+        /// The encoded records of the expansions before that move. The set may be from one that
+        /// `cluster_map` lacks.
+        52 => pub expansions: Bytes,
+    }
 }
 
 impl Versioned for Label {

@@ -212,6 +212,10 @@ impl Database {
         self.member_state.lock().clone()
     }
 
+    pub fn admits_caller(&self, epoch: u32) -> bool {
+        self.member_state.lock().starts.admits_caller(epoch)
+    }
+
     /// Only a checkpoint stores the blank marker, so a frozen database stays blank.
     pub fn check_blank_marker_writable(&self) -> DiskResult<()> {
         let is_refused = self.file.is_frozen() && self.get_member_state().is_blank;

@@ -343,6 +343,12 @@ impl Registers {
         }
     }
 
+    /// Applies [`StartVector::admits_caller`] to the starts that the disk knows, without I/O.
+    pub fn admits_caller(&self, epoch: u32) -> bool {
+        self.get_database().admits_caller(epoch)
+            && self.0.unstored_starts.lock().admits_caller(epoch)
+    }
+
     /// Like [`Self::merge_starts`], but a refusal has no effect.
     pub async fn store_starts(&self, starts: StartVector) -> DiskResult<StartVector> {
         let writer = self.get_writer();

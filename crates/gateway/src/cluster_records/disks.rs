@@ -51,7 +51,7 @@ impl MemberDisk {
 
     fn convert_error(&self, error: &CallError) -> StoreError {
         let disk = self.set.get_member_name(self.member);
-        StoreError::DiskUnreachable { disk: disk.to_string(), reason: error.to_string() }
+        StoreError::DiskUnreachable { disk, reason: error.to_string() }
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use barrow_protocol::StoreError;
 use barrow_set_client::SetClient;
-use barrow_types::{MemberSet, RegisterId, SET_SIZE, SetId, mark_rare_branch};
+use barrow_types::{RegisterId, SET_SIZE, SetId, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -67,7 +67,8 @@ impl Gateway {
         previous: &PassOutcome,
         outcome: &Mutex<PassOutcome>,
     ) {
-        if !self.is_coordinating(set).await {
+        let worker = self.cluster.workers.register_worker(REPLICATION_WORKER);
+        if !set.is_coordinated_locally(&worker).await {
             return;
         }
         let mut peers = active_sets.iter().filter(|peer| peer.id != set.id).cloned().collect();
@@ -76,18 +77,6 @@ impl Gateway {
         for kind in KINDS {
             pass.record_result(kind.replicate_records(&pass).await);
         }
-    }
-
-    async fn is_coordinating(&self, set: &SetClient) -> bool {
-        let worker = self.cluster.workers.register_worker(REPLICATION_WORKER);
-        for member in MemberSet::ALL.iter() {
-            if set.disks[member].node == self.cluster.node
-                && set.is_coordinator(member, &worker).await
-            {
-                return true;
-            }
-        }
-        false
     }
 }
 

@@ -61,11 +61,12 @@ impl Gateway {
             if client.check_generation().await.is_err() {
                 continue;
             }
-            for (member, disk) in client.disks.iter().enumerate() {
+            let members = client.get_members();
+            for (member, disk) in members.disks.iter().enumerate() {
                 let (sets, scans) = batches.entry(disk.node).or_default();
                 sets.push(*set);
                 scans.push(DiskScanRequest {
-                    address: client.get_address(member),
+                    address: client.get_address(&members, member),
                     start: start.clone(),
                     limit: *limit,
                 });

@@ -207,8 +207,9 @@ impl Administration {
         state: &FormatState,
     ) -> Result<(), FormatError> {
         let format_disk = |&(member, incarnation)| async move {
-            let call = FormatDisk { address: set.get_address(member), incarnation };
-            let reply = self.cluster.call_node(set.disks[member].node, &call).await;
+            let members = set.get_members();
+            let call = FormatDisk { address: set.get_address(&members, member), incarnation };
+            let reply = self.cluster.call_node(members.disks[member].node, &call).await;
             let disk = set.describe_member(member);
             reply
                 .and_then(|result| Ok(result?))

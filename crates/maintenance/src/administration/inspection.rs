@@ -258,7 +258,7 @@ async fn verify_disk(
     };
     let error = verified.await.err();
     let path = set.get_member_directory(member).map(str::to_owned);
-    DiskVerification { id: set.get_member_name(member).to_owned(), path, damaged_parts, error }
+    DiskVerification { id: set.get_member_name(member), path, damaged_parts, error }
 }
 
 async fn has_undecodable_part(

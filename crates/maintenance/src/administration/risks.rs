@@ -50,7 +50,7 @@ impl Administration {
         let set = self.cluster.get_set(id);
         let reporters = Reporters::from_pings(&set).await;
         // This makes the members check the files that other programs have changed.
-        let nodes = (!reporters.unresponsive).iter().map(|member| set.disks[member].node);
+        let nodes = (!reporters.unresponsive).iter().map(|member| set.get_disk(member).node);
         let nodes = join_all(nodes.map(|node| self.get_node_status(node))).await;
         let mut disks = nodes.iter().flat_map(|node| &node.disks).filter(|disk| disk.set == id.0);
         let has_unwatched_disk = disks

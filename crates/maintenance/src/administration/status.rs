@@ -1,5 +1,6 @@
 //! The status of the whole cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::DiskState;
@@ -8,10 +9,10 @@ use barrow_protocol::messages::{Barrier, GetNodeStatus, SetSummary, SummarizeSet
 use barrow_protocol::records::DECIDING_SET;
 use barrow_protocol::reports::{
     ClusterStatus, ConfigurationStatus, DiskStatus, Health, HolderHistogram, JsonReport,
-    LATE_THRESHOLD, NodeStatus, RepairStatus, SetStatus,
+    LATE_THRESHOLD, MoveStatus, NodeStatus, RepairStatus, SetStatus,
 };
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{MemberSet, NodeId, SET_SIZE, SetId, WRITE_QUORUM};
+use barrow_types::{DiskId, MemberSet, NodeId, Role, SET_SIZE, SetId, WRITE_QUORUM};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -35,22 +36,37 @@ impl Administration {
     }
 
     async fn get_current_map_status(&self, barrier: Option<Instant>) -> ClusterStatus {
-        let is_map_current = self.cluster.attempt_map_refresh().await;
+        let (is_map_current, are_moves_current) =
+            futures::join!(self.cluster.attempt_map_refresh(), self.attempt_move_refresh());
         let map = self.cluster.get_map();
-        let status = self.get_map_status(&map, barrier).await;
+        let move_epoch = self.cluster.get_membership().get_epoch();
+        let mut status = self.get_map_status(&map, barrier).await;
+        status.moves.is_current = are_moves_current;
         let can_settle = status.sets[DECIDING_SET.0 as usize].live_disk_count >= WRITE_QUORUM;
-        if (is_map_current && barrier.is_none()) || !can_settle {
+        if (is_map_current && are_moves_current && barrier.is_none()) || !can_settle {
             return status;
         }
-        // An operator may remove the added nodes that the status omits.
-        if self.cluster.settle_expansions().await.is_err() {
+        // An operator may remove the added nodes that the status omits, and the disks that it shows
+        // as drained.
+        if self.cluster.settle_expansions().await.is_err() || self.refresh_moves().await.is_err() {
             return ClusterStatus { health: status.health.max(Health::Unknown), ..status };
         }
         let latest = self.cluster.get_map();
-        if latest.epoch == map.epoch { status } else { self.get_map_status(&latest, barrier).await }
+        if latest.epoch != map.epoch
+            || self.cluster.get_membership().get_epoch() != move_epoch
+            || !are_moves_current
+        {
+            status = self.get_map_status(&latest, barrier).await;
+        }
+        status.moves.is_current = true;
+        status
     }
 
-    async fn get_map_status(&self, map: &ClusterMap, barrier: Option<Instant>) -> ClusterStatus {
+    async fn get_map_status(
+        &self,
+        map: &Arc<ClusterMap>,
+        barrier: Option<Instant>,
+    ) -> ClusterStatus {
         let sets: Vec<_> = map.list_sets().map(|id| self.cluster.get_set(id)).collect();
         let (mut summaries, mut intact_times) = (Vec::new(), vec![None; sets.len()]);
         loop {
@@ -62,8 +78,7 @@ impl Administration {
             });
             summaries = join_all(updates).await;
 
-            let is_impaired =
-                |it: &DiskStatus| !it.is_working() || it.is_behind || it.is_unchecked || it.is_full;
+            let is_impaired = |disk: &DiskStatus| is_unconfirmed(disk) || disk.is_full;
             let is_degraded = nodes.iter().flat_map(|node| &node.disks).any(is_impaired)
                 || summaries.iter().any(|summary| summary.status.load.is_full)
                 || !configuration.differences.is_empty();
@@ -79,28 +94,70 @@ impl Administration {
                     ..status
                 });
                 let sets = sets.collect();
-                return combine_statuses(health, configuration, nodes, sets);
+                let moves = self.describe_moves(map.clone(), &nodes);
+                return combine_statuses(health, configuration, moves, nodes, sets);
             }
             sleep(pause).await;
         }
     }
 
-    pub(super) async fn get_node_status(&self, node: NodeId) -> NodeStatus {
+    /// Returns whether everything that `set` had acknowledged before the call is fsynced on 12 disks.
+    pub(crate) async fn is_set_healthy(&self, set: &SetClient) -> bool {
+        let barrier = Instant::now();
+        let (mut previous, mut intact_since) = (None, None);
         let map = self.cluster.get_map();
-        let status = self.fetch_node_status(node).await.unwrap_or_else(|error| {
-            let describe_disk = |id| DiskStatus {
+        let get_status = |node| async move {
+            match set.get_disks().iter().any(|disk| disk.node == node) {
+                true => self.get_node_status(node).await,
+                false => NodeStatus::default(),
+            }
+        };
+        while barrier.elapsed() < LATE_THRESHOLD {
+            let nodes = join_all(map.list_nodes().map(get_status)).await;
+            if list_member_statuses(set, &nodes).iter().any(|(_, disk)| is_unconfirmed(disk)) {
+                return false;
+            }
+            let summary =
+                update_summary(set, &nodes, Some(barrier), &mut intact_since, previous).await;
+            if summary.status.health <= summary.expected_health {
+                return summary.status.health == Health::Healthy;
+            }
+            previous = Some(summary);
+            sleep((barrier.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+        }
+        false
+    }
+
+    pub(super) async fn get_node_status(&self, node: NodeId) -> NodeStatus {
+        self.complete_node_status(node, self.fetch_node_status(node).await)
+    }
+
+    /// Gives `reply` exactly the members that this node knows `node` to have. One that the reply
+    /// lacks is failed.
+    pub(crate) fn complete_node_status(
+        &self,
+        node: NodeId,
+        reply: Result<NodeStatus, CallError>,
+    ) -> NodeStatus {
+        let map = self.cluster.get_largest_map();
+        let (status, reason) = match reply {
+            Ok(status) => {
+                (status, "its node has missed a move, or its configuration lacks the disk")
+            }
+            Err(error) => {
+                let status = NodeStatus { error: Some(error.to_string()), ..NodeStatus::default() };
+                (status, "its node does not answer")
+            }
+        };
+        let describe_disk = |(id, role): (DiskId, Role)| {
+            let name = map.get_disk_name(id);
+            status.find_disk(&name, role.set).cloned().unwrap_or_else(|| DiskStatus {
                 path: self.cluster.config.disk_directories.get(&id).cloned(),
-                ..DiskStatus::new(
-                    &map.get_disk_name(id),
-                    map.locate_disk(id).0,
-                    DiskState::Failed,
-                    Some("its node does not answer".to_owned()),
-                )
-            };
-            let disks = map.list_disks(node).map(describe_disk).collect();
-            NodeStatus { error: Some(error.to_string()), disks, ..NodeStatus::default() }
-        });
-        NodeStatus { name: map.get_node(node).name.clone(), ..status }
+                ..DiskStatus::new(&name, role.set, DiskState::Failed, Some(reason.to_owned()))
+            })
+        };
+        let disks = self.cluster.list_roles(node).into_iter().map(describe_disk).collect();
+        NodeStatus { name: map.get_node(node).name.clone(), disks, ..status }
     }
 
     async fn fetch_node_status(&self, node: NodeId) -> Result<NodeStatus, CallError> {
@@ -108,9 +165,31 @@ impl Administration {
     }
 }
 
+/// Returns whether `disk` may lack something that no summary of its set shows.
+fn is_unconfirmed(disk: &DiskStatus) -> bool {
+    !disk.is_working() || disk.is_behind || disk.is_unchecked
+}
+
+/// Returns, for each member of `set`, whether its node has answered and the status of its disk.
+/// `nodes` is indexed by node id.
+pub(super) fn list_member_statuses(
+    set: &SetClient,
+    nodes: &[NodeStatus],
+) -> [(bool, DiskStatus); SET_SIZE] {
+    std::array::from_fn(|member| {
+        let name = set.get_member_name(member);
+        let node = nodes.get(set.get_disk(member).node.0 as usize);
+        let disk = node.and_then(|node| node.find_disk(&name, set.id)).cloned();
+        // The member may have moved since the nodes answered.
+        let disk = disk.unwrap_or_else(|| DiskStatus::new(&name, set.id, DiskState::Opening, None));
+        (node.is_some_and(|node| node.error.is_none()), disk)
+    })
+}
+
 fn combine_statuses(
     health: Health,
     configuration: ConfigurationStatus,
+    moves: MoveStatus,
     nodes: Vec<NodeStatus>,
     sets: Vec<SetStatus>,
 ) -> ClusterStatus {
@@ -134,6 +213,7 @@ fn combine_statuses(
         uploads_by_live_holders: upload_histogram,
         repair,
         configuration,
+        moves,
         nodes,
         sets,
     }
@@ -166,10 +246,7 @@ async fn update_summary(
     intact_since: &mut Option<Instant>,
     previous: Option<SetSummary>,
 ) -> SetSummary {
-    let disks = set.disks.map(|id| {
-        let node = &nodes[id.node.0 as usize];
-        (node, &node.disks[usize::from(id.index)])
-    });
+    let disks = list_member_statuses(set, nodes);
     let is_intact = disks.iter().all(|(_, disk)| disk.is_working() && !disk.is_unchecked);
     // A check that has ended before the nodes answered may have discarded a shard whose damage
     // precedes the command. The summary may miss a change after its barrier, so that is later.
@@ -179,8 +256,9 @@ async fn update_summary(
         Some(summary) if summary.status.health == Health::Healthy && is_intact => return summary,
         summary => summary.and_then(|summary| summary.awaited_uploads),
     };
-    let states =
-        disks.map(|(node, disk)| (node.error.is_none() && !disk.is_stalled).then_some(disk.state));
+    let states = disks
+        .each_ref()
+        .map(|(is_answering, disk)| (*is_answering && !disk.is_stalled).then_some(disk.state));
     let expected_count = disks.iter().filter(|(_, disk)| disk.is_working()).count();
     let create_call = |members| {
         let awaited_uploads = awaited_uploads.clone();

@@ -4,12 +4,13 @@ use barrow_disk::DiskState;
 use barrow_protocol::messages::{AssessStop, StopImpact};
 use barrow_protocol::reports::{DiskStatus, NodeStatus};
 use barrow_set_client::SetClient;
-use barrow_types::{MemberSet, NodeId, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
 use super::responsive::Reporters;
+use super::status::list_member_statuses;
 
 #[derive(Serialize, Deserialize)]
 pub struct StopCheck {
@@ -27,12 +28,14 @@ impl Administration {
     /// Checks the sets that have a disk on one of `stopping_nodes`. The stop must not take an
     /// object or part below `min_holders` live holders. The check reserves nothing.
     pub async fn check_stop(&self, stopping_nodes: &[NodeId], min_holders: usize) -> StopCheck {
+        // A move can give a node a member of any set.
+        futures::join!(self.cluster.attempt_map_refresh(), self.attempt_move_refresh());
         // The map may grow in between, so the sets come first.
         let sets = self.cluster.list_sets();
         let nodes = self.cluster.get_map().list_nodes().map(|node| self.get_node_status(node));
         let nodes = join_all(nodes).await;
         let checks = sets.iter().filter_map(|set| {
-            let is_stopping = |&member: &usize| stopping_nodes.contains(&set.disks[member].node);
+            let is_stopping = |&member: &usize| stopping_nodes.contains(&set.get_disk(member).node);
             let stopping: MemberSet = (0..SET_SIZE).filter(is_stopping).collect();
             (!stopping.is_empty()).then(|| check_set(set, &nodes, stopping, min_holders))
         });
@@ -49,6 +52,26 @@ impl Administration {
             reasons: [total.reasons, check.reasons].concat(),
         })
     }
+
+    /// Returns whether `set` keeps a write quorum, and everything in it 9 holders, without `members`.
+    pub(crate) async fn can_stop_members(
+        &self,
+        set: SetId,
+        members: MemberSet,
+        nodes: &[NodeStatus],
+    ) -> bool {
+        check_set(&self.cluster.get_set(set), nodes, members, WRITE_QUORUM).await.can_stop
+    }
+
+    /// Returns whether every part of the open uploads of `set` is readable without `members`.
+    pub(crate) async fn are_parts_readable_without(&self, set: SetId, members: MemberSet) -> bool {
+        let set = &self.cluster.get_set(set);
+        let candidates = !members;
+        let reporters =
+            Reporters { set, candidates, unresponsive: members, expected_count: READ_QUORUM };
+        let impact = fetch_impact(reporters, members, READ_QUORUM).await;
+        impact.is_some_and(|impact| !impact.has_pending_checks && impact.upload_count == 0)
+    }
 }
 
 async fn check_set(
@@ -57,9 +80,9 @@ async fn check_set(
     stopping: MemberSet,
     min_holders: usize,
 ) -> StopCheck {
-    let disks = set.disks.map(|disk| &nodes[disk.node.0 as usize].disks[usize::from(disk.index)]);
+    let disks = list_member_statuses(set, nodes).map(|(_, disk)| disk);
     let select_members = |is_selected: fn(&DiskStatus) -> bool| -> MemberSet {
-        (0..SET_SIZE).filter(|&member| is_selected(disks[member])).collect()
+        (0..SET_SIZE).filter(|&member| is_selected(&disks[member])).collect()
     };
     let serving = select_members(DiskStatus::is_working);
     let writable = serving - select_members(|disk| disk.is_full);

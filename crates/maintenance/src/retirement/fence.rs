@@ -124,7 +124,7 @@ impl Administration {
         &self,
         set: &SetClient,
     ) -> Result<(), RetirementError> {
-        let exchanges = set.disks.map(|disk| self.cluster.exchange_retirements(disk.node));
+        let exchanges = set.get_disks().map(|disk| self.cluster.exchange_retirements(disk.node));
         collect_replies(set, join_all(exchanges).await).map(drop)
     }
 
@@ -146,7 +146,8 @@ impl Administration {
         set: &SetClient,
         create_call: impl Fn(DiskId) -> C,
     ) -> Result<Vec<T>, RetirementError> {
-        let calls = set.disks.map(|disk| self.cluster.call_node(disk.node, &create_call(disk)));
+        let calls =
+            set.get_disks().map(|disk| self.cluster.call_node(disk.node, &create_call(disk)));
         let replies = join_all(calls).await.into_iter();
         collect_replies(set, replies.map(|reply| Ok(reply??)).collect())
     }

@@ -225,7 +225,7 @@ impl<'a> ObjectFiles<'a> {
     ) -> Result<(), StoreError> {
         let (Self { set, upload, .. }, mut holders) = (self, self.list_holders(part));
         let is_linkable = |disk: &OldDisk| {
-            let position = set.disks[disk.member];
+            let position = set.get_disk(disk.member);
             (disk.node, &disk.volume) == (position.node, &OldVolume::Position(position.index))
                 && !holders.contains(disk.member)
         };

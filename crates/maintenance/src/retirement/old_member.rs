@@ -16,7 +16,7 @@ use barrow_protocol::messages::{
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{CallError, Cluster};
-use barrow_types::{Limit, RegisterId, Retirements};
+use barrow_types::{DiskId, Limit, RegisterId, Retirements};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -34,6 +34,8 @@ const MAX_FAILED_PROBES: usize = 4;
 pub(super) struct OldMember<'a> {
     cluster: &'a Cluster,
     pub disk: OldDisk,
+    /// The member's latest move. A disk that had it before that lacks the later changes.
+    pub member_epoch: u32,
     /// Once it is set, the disk counts as one without records.
     database_error: OnceLock<DiskError>,
     /// The reply to [`CheckOldDatabase`], which precedes the first read of a record.
@@ -51,6 +53,7 @@ impl<'a> OldMember<'a> {
         Self {
             cluster,
             disk,
+            member_epoch: 0,
             database_error: OnceLock::new(),
             starts: OnceCell::new(),
             latest_starts,
@@ -83,11 +86,12 @@ impl<'a> OldMember<'a> {
             && !self.is_replaced()
     }
 
-    /// Returns whether the reads so far show a later start of another disk at this one's position.
+    /// Returns whether the reads so far show that another disk has become this one's member.
     pub fn is_replaced(&self) -> bool {
         let Some(Ok(Some(starts))) = self.starts.get() else { return false };
         let member = self.disk.member;
         starts.get_start_number(member) < self.latest_starts.lock().get_start_number(member)
+            || starts.get_member_epoch(member) < self.member_epoch
     }
 
     /// The inner error means that the data is missing or damaged. The outer one means that the disk
@@ -162,10 +166,9 @@ impl<'a> OldMember<'a> {
 /// Returns a name such as `store7:/mnt/old`, or `store7/disk3` for a configured disk.
 pub(super) fn describe_location(cluster: &Cluster, disk: &OldDisk) -> String {
     let map = cluster.get_largest_map();
-    let node = &map.get_node(disk.node).name;
     match &disk.volume {
-        OldVolume::Position(index) => format!("{node}/disk{index}"),
-        OldVolume::Path(path) => format!("{node}:{path}"),
+        &OldVolume::Position(index) => map.get_disk_name(DiskId { node: disk.node, index }),
+        OldVolume::Path(path) => format!("{}:{path}", map.get_node(disk.node).name),
     }
 }
 

@@ -5,7 +5,7 @@
 
 use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::OldDisk;
+use barrow_protocol::messages::{OldDisk, OldVolume};
 use barrow_protocol::records::{RETIREMENTS_REGISTER, RegisterRecord};
 use barrow_set_client::{Cluster, SetClient};
 use barrow_types::{MemberSet, RegisterId, Retirements, SetGeneration, SetId};
@@ -40,6 +40,14 @@ impl<'a> Predecessor<'a> {
             disk.set == set.id && is_possible
         });
         let mut disks = OldSet::new(cluster, candidates);
+        // The positions are those after all moves, but a mounted disk may be the source of one.
+        let membership = cluster.get_membership();
+        for member in &mut disks.members {
+            if let OldVolume::Path(_) = member.disk.volume {
+                let last_move = membership.find_member_move(set.id, member.disk.member);
+                member.member_epoch = last_move.map_or(0, |entry| entry.epoch);
+            }
+        }
         let mut selected = None;
         for members in disks.list_generations() {
             // This also reads each database for the first time, which shows the incomplete ones.

@@ -31,7 +31,7 @@ impl Administration {
     /// Returns every generation that the 12 configured disks of `set` have, even the current one.
     pub(super) async fn search_positions(&self, set: &SetClient) -> SearchResult {
         let calls =
-            set.disks.map(|disk| (disk.node, FindOldDisks(OldVolume::Position(disk.index))));
+            set.get_disks().map(|disk| (disk.node, FindOldDisks(OldVolume::Position(disk.index))));
         self.search_volumes(calls.into()).await
     }
 

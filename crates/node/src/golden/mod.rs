@@ -13,15 +13,16 @@ use barrow_disk::{
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
-    DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall, encode_request,
+    AddressEpochs, DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall,
+    encode_request,
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
     AccessKeyRecord, BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2,
     CLOCK_REGISTER, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields,
-    KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MemberRecord, RETIREMENTS_REGISTER,
-    REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord, RevocationRecordV1, VersionRecord,
-    encode_record,
+    KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MOVES_REGISTER, MemberRecord,
+    MoveRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
+    RevocationRecordV1, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
@@ -37,8 +38,12 @@ use self::sampler::create_samples;
 use crate::router::RouteTable;
 use crate::routes::add_routes;
 
-const ADDRESS: Option<MemberAddress> =
-    Some(MemberAddress { set: SetId(1), generation: SetGeneration::FIRST, member: 2 });
+const ADDRESS: Option<MemberAddress> = Some(MemberAddress {
+    set: SetId(1),
+    generation: SetGeneration::FIRST,
+    member: 2,
+    epochs: AddressEpochs { set: 0, member: 0 },
+});
 
 /// The digest of each format, by name.
 #[derive(Default)]
@@ -123,6 +128,9 @@ fn formats_match_the_golden_file() {
     let mut digests = Digests::default();
     add_routes(&mut digests);
     digests.add_frame::<Response<DiskOutcome<()>>>("reply envelope");
+    let epochs = AddressEpochs { set: 300, member: 4 };
+    let moved_address = ADDRESS.map(|address| MemberAddress { epochs, ..address });
+    digests.add_digest("address of a moved member".to_owned(), &encode_value(&moved_address));
     digests.add_frame::<Command>("shard command");
     digests.add_frame::<ShardReply>("shard reply");
     digests.add_frame::<DiskScan>("index scan");
@@ -150,6 +158,7 @@ fn formats_match_the_golden_file() {
     digests.add_earlier_register::<KeyRecordV2>();
     digests.add_earlier_register::<KeyRecordV3>();
     digests.add_register::<MemberRecord>();
+    digests.add_register::<MoveRecord>();
     digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
     digests.add_earlier_register::<RevocationRecordV1>();
@@ -169,6 +178,7 @@ fn formats_match_the_golden_file() {
     digests.add_register_id("expiries", |()| EXPIRY_REGISTER);
     digests.add_register_id("key", RegisterId::for_key);
     digests.add_register_id("members", |()| MEMBERS_REGISTER);
+    digests.add_register_id("moves", |()| MOVES_REGISTER);
     digests.add_register_id("retirements", |()| RETIREMENTS_REGISTER);
     digests.add_register_id("revocations", |()| REVOCATIONS_REGISTER);
     digests.add_register_id("version", |upload: &UploadRef| upload.get_version_register());

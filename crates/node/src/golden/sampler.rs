@@ -50,6 +50,8 @@ impl<'de> Deserializer<'de> for &Sampler {
         deserialize_u16 => visit_u16(1000),
         deserialize_u32 => visit_u32(100_000),
         deserialize_u64 => visit_u64(10_000_000_000),
+        // A start number, which was a `u64` and keeps those bytes.
+        deserialize_u128 => visit_u128(10_000_000_000),
         deserialize_i64 => visit_i64(-3),
         deserialize_f64 => visit_f64(0.5),
         deserialize_str => visit_str("text"),
@@ -82,9 +84,13 @@ impl<'de> Deserializer<'de> for &Sampler {
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        // An address without epochs keeps the bytes of a set id. Its own format covers the epochs.
+        if name == "SetAndEpochs" {
+            return visitor.visit_newtype_struct(100_000_u32.into_deserializer());
+        }
         visitor.visit_newtype_struct(self)
     }
 

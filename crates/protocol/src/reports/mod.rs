@@ -4,6 +4,7 @@
 //! `Option`, or be covered by `#[serde(default)]`, and needs nothing else.
 
 mod json;
+mod moves;
 mod objects;
 mod uploads;
 
@@ -15,6 +16,7 @@ use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
 pub use self::json::*;
+pub use self::moves::*;
 pub use self::objects::*;
 pub use self::uploads::*;
 use crate::usage::BucketUsages;
@@ -110,6 +112,7 @@ pub struct ClusterStatus {
     pub uploads_by_live_holders: HolderHistogram,
     pub repair: RepairStatus,
     pub configuration: ConfigurationStatus,
+    pub moves: MoveStatus,
     pub nodes: Vec<NodeStatus>,
     pub sets: Vec<SetStatus>,
 }
@@ -120,7 +123,10 @@ pub struct NodeStatus {
     pub name: String,
     /// Why the node did not answer. Its disks are then reported as failed.
     pub error: Option<String>,
+    /// The disks that have members.
     pub disks: Vec<DiskStatus>,
+    /// Its other disks. Empty if the node did not answer.
+    pub spares: Vec<SpareStatus>,
     /// How far the node's wall clock is ahead of its peers', if they differ by over a minute.
     pub clock_offset_seconds: Option<i64>,
     /// The largest lead or lag of the wall clocks against the counted time of one of its sets.
@@ -129,6 +135,13 @@ pub struct NodeStatus {
     pub pending_restart_sections: Vec<String>,
     /// The background work that belongs to no disk.
     pub workers: Vec<WorkerStatus>,
+}
+
+impl NodeStatus {
+    /// Returns the disk `id`, if the node reports it as a member of `set`.
+    pub fn find_disk(&self, id: &str, set: SetId) -> Option<&DiskStatus> {
+        self.disks.iter().find(|disk| disk.id == id && disk.set == set.0)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,7 @@ impl DiskHandler<ExchangeStarts> for Replica {
         }
         let read = async {
             let registers = self.disk.get_registers();
+            self.prepare_for_starts(&call.0).await?;
             let starts = match registers.merge_starts(call.0).await {
                 // The reply shows what is stored.
                 Err(error) if error.is_write_refusal() => {
@@ -98,6 +99,7 @@ impl DiskHandler<ScanOpenUploads> for Replica {
 impl DiskHandler<ReadInventoryForCatchUp> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReadInventoryForCatchUp) -> DiskResult<Inventory> {
         let read = async {
+            self.prepare_for_starts(&call.starts).await?;
             self.disk.get_registers().merge_starts(call.starts).await?;
             self.disk.get_inventory_for_catch_up(call.upload).await
         };

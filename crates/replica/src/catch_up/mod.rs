@@ -10,8 +10,10 @@
 //! Each step needs 7 peers with data, or 8 if the disk is blank. Peers answer while they catch up
 //! themselves, so 8 disks can start together. `anti_entropy` then repeats step 3 in the background.
 //! A full or read-only disk may be unable to finish, and then counts only in reads (`unwritable`).
+//! The target of a move takes the same steps, which also fence the member's old disk (`epochs`).
 
 pub(crate) mod anti_entropy;
+mod epochs;
 pub(crate) mod handlers;
 mod identity;
 pub(crate) mod markers;
@@ -84,6 +86,7 @@ impl Replica {
         for (_, summary) in self.call_peers(peers, query).await? {
             starts.merge(&summary.starts);
         }
+        self.prepare_for_starts(&starts).await?;
         let result = self.store_peer_state(peers, starts.clone()).await;
         if let Err(CatchUpError::LocalDisk(error)) = &result
             && error.is_write_refusal()
@@ -168,6 +171,7 @@ impl Replica {
 
     /// Returns `starts` with a new, unconfirmed start of this disk.
     fn choose_start(&self, mut starts: StartVector) -> StartVector {
+        starts.enter_epoch(self.member, self.epoch);
         starts.record_start(self.member, self.environment.generate_u64() as u32);
         self.update_backlog(|it| (it.start, it.is_start_confirmed) = (starts.clone(), false));
         starts

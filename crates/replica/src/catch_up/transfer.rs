@@ -31,6 +31,7 @@ impl Replica {
 
     async fn merge_groups(&self, peer: MemberIndex, summary: PeerSummary) -> Result<(), CallError> {
         let registers = self.disk.get_registers();
+        self.prepare_for_starts(&summary.starts).await?;
         registers.merge_starts(summary.starts).await?;
         let groups = registers.get_group_digests().list_differing_groups(&summary.group_digests);
         let merges = stream::iter(groups).map(|group| self.merge_group(peer, group));

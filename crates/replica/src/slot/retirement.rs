@@ -6,7 +6,7 @@
 use barrow_disk::{DiskError, DiskResult, ReadOnlyDisk, VolumeContents};
 use barrow_protocol::messages::{ResetAttempt, ResetDiskState, RetireDisk};
 use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
-use barrow_types::{Retirements, SetGeneration};
+use barrow_types::{Retirements, Role, SetGeneration, SetId};
 
 use super::{ClosedDisk, DiskSlot, Opening};
 
@@ -17,6 +17,11 @@ impl From<ClosedDisk> for DiskError {
 }
 
 impl<O: Opening> DiskSlot<O> {
+    fn require_role(&self) -> DiskResult<Role> {
+        let reason = "its member has moved to another disk; repeat the command";
+        self.get_role().ok_or_else(|| DiskError::InvalidArgument(reason.into()))
+    }
+
     /// Gives the lock to `attempt`. Fails unless the disk is open, or is refused only as retired.
     pub async fn lock_for_reset(&self, attempt: ResetAttempt) -> DiskResult<ResetDiskState> {
         let mut transition = self.transition.lock().await;
@@ -47,31 +52,32 @@ impl<O: Opening> DiskSlot<O> {
     async fn apply_retirement(&self, call: RetireDisk) -> DiskResult<()> {
         let RetireDisk { attempt, generation, is_new_generation, .. } = call;
         let mut transition = self.transition.lock().await;
-        let is_superseded = self.get_set().generation > generation;
+        let role = self.require_role()?;
+        let is_superseded = self.find_set(role)?.generation > generation;
         if transition.reset_attempt.take_if(|holder| *holder == attempt).is_none() || is_superseded
         {
             let reason = "another reset has taken the disk's lock, or its node has restarted";
             return Err(DiskError::InvalidArgument(reason.into()));
         }
-        let retirement = self.cluster.get_retirements().begin_successor(self.set_id, generation);
+        let retirement = self.cluster.get_retirements().begin_successor(role.set, generation);
         self.cluster.adopt_retirements(&retirement);
         let contents = self.get_io().inspect_volume().await?;
         let is_labelled = matches!(contents, VolumeContents::Labelled(_));
         let mut label = match contents {
             VolumeContents::Labelled(label) if label.generation >= generation => return Ok(()),
             VolumeContents::Blank { .. } if !is_new_generation => return Ok(()),
-            contents => self.choose_label(contents)?,
+            contents => self.choose_label(contents, role)?,
         };
         self.publish_contents(Err(ClosedDisk::OPENING));
         if let Some(disk) = &transition.disk {
             disk.close().await;
         }
         if !is_labelled {
-            label.generation = self.read_stored_generation().await?;
+            label.generation = self.read_stored_generation(role.set).await?;
         }
         self.get_io().retire_contents(label).await?;
         if is_new_generation {
-            let (disk, set) = self.open_disk().await?;
+            let (disk, set) = self.open_disk(role).await?;
             let disk = transition.disk.insert(disk);
             disk.close().await;
             if set.generation == generation {
@@ -82,13 +88,13 @@ impl<O: Opening> DiskSlot<O> {
     }
 
     /// Returns the generation that the closed disk's own records name, or else the invalid one.
-    async fn read_stored_generation(&self) -> DiskResult<SetGeneration> {
+    async fn read_stored_generation(&self, set: SetId) -> DiskResult<SetGeneration> {
         let disk = ReadOnlyDisk::new(self.get_io(), "");
         let stored: Option<Retirements> = match disk.read_register(RETIREMENTS_REGISTER).await {
             Err(DiskError::NotFound | DiskError::Corrupt(_)) => None,
             state => decode_record(&state?.accepted.value.payload).ok(),
         };
-        Ok(stored.map_or(SetGeneration::INVALID, |it| it.get_generation(self.set_id)))
+        Ok(stored.map_or(SetGeneration::INVALID, |it| it.get_generation(set)))
     }
 
     /// Deletes all files of retired generations. A disk that was refused as retired becomes blank.
@@ -99,12 +105,13 @@ impl<O: Opening> DiskSlot<O> {
     async fn erase_retired_directories(&self) -> DiskResult<()> {
         let directories = {
             let _transition = self.transition.lock().await;
-            if self.cluster.get_retirements().is_pending(self.set_id) {
+            let role = self.require_role()?;
+            if self.cluster.get_retirements().is_pending(role.set) {
                 return Err(DiskError::InvalidArgument("the set's reset has not finished".into()));
             }
             if self.get_contents().is_err_and(|closed| closed.is_retired) {
-                let label = self.choose_label(self.get_io().inspect_volume().await?)?;
-                if label.generation < self.get_set().generation {
+                let label = self.choose_label(self.get_io().inspect_volume().await?, role)?;
+                if label.generation < self.find_set(role)?.generation {
                     self.get_io().retire_contents(label).await?;
                 }
             }

@@ -1,6 +1,7 @@
 //! The handle to one set, and calls to its members.
 
 pub(crate) mod load;
+pub(crate) mod members;
 pub(crate) mod observations;
 
 use std::ops::Deref;
@@ -9,22 +10,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use barrow_config::StoreConfig;
 use barrow_disk::DiskReport;
-use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
-    DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, Rejection, StreamCall,
+    DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, NodeCall, Rejection, StreamCall,
     encode_request,
 };
 use barrow_rpc::Stream;
 use barrow_runtime::Environment;
 use barrow_types::version::{Feature, NodeVersions};
-use barrow_types::{DiskId, MemberIndex, MemberSet, SET_SIZE, SetGeneration, SetId};
+use barrow_types::{MemberIndex, MemberSet, NodeId, SetGeneration, SetId};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
+use self::members::Members;
 use self::observations::SetObservations;
 use crate::clock::ClockState;
 use crate::error::CallError;
@@ -41,8 +42,7 @@ pub struct SetState {
     pub id: SetId,
     pub generation: SetGeneration,
     is_retired: AtomicBool,
-    /// By member.
-    pub disks: [DiskId; SET_SIZE],
+    members: RwLock<Arc<Members>>,
     pub environment: Environment,
     pub config: Arc<StoreConfig>,
     pub resources: Arc<Resources>,
@@ -51,7 +51,6 @@ pub struct SetState {
     pub(crate) clock: Mutex<ClockState>,
     pub(crate) read_batches: ReadBatches,
     nodes: NodeClient,
-    member_names: [String; SET_SIZE],
     observations: Mutex<SetObservations>,
 }
 
@@ -83,23 +82,21 @@ impl SetClient {
         self.nodes.transport.get_versions()
     }
 
-    pub fn new(
+    pub(crate) fn new(
         id: SetId,
         generation: SetGeneration,
-        map: &ClusterMap,
+        members: Members,
         environment: Environment,
         config: Arc<StoreConfig>,
         nodes: NodeClient,
         resources: Arc<Resources>,
     ) -> Self {
-        let disks = *map.get_members(id);
-        let member_names = disks.map(|disk| map.get_disk_name(disk));
         let observations = Mutex::default();
         Self(Arc::new(SetState {
             id,
             generation,
             is_retired: AtomicBool::new(false),
-            disks,
+            members: RwLock::new(Arc::new(members)),
             environment,
             config,
             resources,
@@ -107,14 +104,13 @@ impl SetClient {
             clock: Mutex::default(),
             read_batches: ReadBatches::default(),
             nodes,
-            member_names,
             observations,
         }))
     }
 
     /// Returns whether `member` is a disk of this node.
     pub(crate) fn is_local(&self, member: MemberIndex) -> bool {
-        self.disks[member].node == self.nodes.local_node
+        self.get_disk(member).node == self.nodes.local_node
     }
 
     /// Returns the members that get a request only once another has accepted it, if it `has_fence`
@@ -146,18 +142,23 @@ impl SetClient {
     }
 
     /// Once the set is retired, no disk has this address, even on a node that does not know it yet.
-    pub fn get_address(&self, member: MemberIndex) -> MemberAddress {
+    pub fn get_address(&self, members: &Members, member: MemberIndex) -> MemberAddress {
         let generation = if self.is_retired() { SetGeneration::INVALID } else { self.generation };
-        MemberAddress { set: self.id, generation, member }
+        MemberAddress {
+            set: self.id,
+            generation,
+            member,
+            epochs: members.get_address_epochs(member),
+        }
     }
 
     /// Returns the disk id that operators see, such as `store7/disk3`.
-    pub fn get_member_name(&self, member: MemberIndex) -> &str {
-        &self.member_names[member]
+    pub fn get_member_name(&self, member: MemberIndex) -> String {
+        self.members.read().names[member].clone()
     }
 
     pub fn list_member_names(&self, members: MemberSet) -> Vec<String> {
-        members.iter().map(|member| self.member_names[member].clone()).collect()
+        members.iter().map(|member| self.get_member_name(member)).collect()
     }
 
     /// Calls one member, and records the outcome in its health.
@@ -166,9 +167,18 @@ impl SetClient {
         member: MemberIndex,
         call: &C,
     ) -> impl Future<Output = CallResult<C::Reply>> + Send + use<C> {
-        let request = encode_request(C::METHOD, Some(self.get_address(member)), call);
+        self.call_disk(&self.get_members(), member, call)
+    }
+
+    fn call_disk<C: DiskCall>(
+        &self,
+        members: &Members,
+        member: MemberIndex,
+        call: &C,
+    ) -> impl Future<Output = CallResult<C::Reply>> + Send + use<C> {
+        let request = encode_request(C::METHOD, Some(self.get_address(members, member)), call);
+        let node = members.disks[member].node;
         let send_request = move |set: &Self| {
-            let node = set.disks[member].node;
             let response =
                 set.nodes.send_request::<DiskOutcome<C::Reply>>(node, request, C::TIMEOUT);
             (response, Instant::now())
@@ -204,8 +214,18 @@ impl SetClient {
         members: MemberSet,
         call: &C,
     ) -> MemberReplies<C::Reply> {
-        let send_call = |member| self.call_member(member, call).map(move |result| (member, result));
+        let disks = self.get_members();
+        let send_call =
+            |member| self.call_disk(&disks, member, call).map(move |result| (member, result));
         members.iter().map(|member: MemberIndex| send_call(member).boxed()).collect()
+    }
+
+    pub fn call_node<C: NodeCall>(
+        &self,
+        node: NodeId,
+        call: &C,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + Send + use<C> {
+        self.nodes.call_node(node, call)
     }
 
     /// Opens a stream to `member`, and sends `call` and `payload` as its first frame.
@@ -216,9 +236,10 @@ impl SetClient {
         payload: &[Bytes],
     ) -> Result<Stream, CallError> {
         self.check_generation().await?;
-        let header = encode_request(C::METHOD, Some(self.get_address(member)), &call);
+        let members = self.get_members();
+        let header = encode_request(C::METHOD, Some(self.get_address(&members, member)), &call);
         let opening = async {
-            let mut stream = self.nodes.transport.open_stream(self.disks[member].node).await?;
+            let mut stream = self.nodes.transport.open_stream(members.disks[member].node).await?;
             stream.sender.send_frame(header, payload).await?;
             Ok(stream)
         };

@@ -232,6 +232,15 @@ impl SetClient {
         self.start_polling(members, REFRESH_INTERVAL);
     }
 
+    /// Ends the failure of the members that may have refused only because this node had missed a move.
+    pub(super) fn forget_refusals(&self) {
+        let mut observations = self.lock_observations();
+        let members = observations.members.iter_mut();
+        for observation in members.filter(|member| member.condition == Condition::Refusing) {
+            observation.observed_at = None;
+        }
+    }
+
     pub(crate) fn record_disk_report(&self, member: MemberIndex, report: &DiskReport) {
         self.record_condition(member, Condition::from_report(report), Some(report));
     }
@@ -242,6 +251,9 @@ impl SetClient {
     }
 
     pub(crate) fn record_disk_error(&self, member: MemberIndex, error: &CallError) {
+        if let CallError::Rejected(Rejection::WrongNode(_)) = error {
+            self.resources.address_refusals.send_replace(self.get_disk(member).node);
+        }
         let condition = match error {
             CallError::Rpc(RpcError::Unreachable { .. } | RpcError::Disconnected)
             | CallError::Disk(DiskError::NotServing(_))

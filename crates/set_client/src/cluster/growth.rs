@@ -11,11 +11,12 @@ use barrow_placement::{ClusterMap, Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_rpc::NodeAddress;
-use barrow_types::{NodeId, READ_QUORUM, RegisterId, SetGeneration, SetId};
+use barrow_types::{NodeId, READ_QUORUM, RegisterId, Role, SetGeneration, SetId};
 
 use super::Cluster;
 use super::search::ANY_SET_TIMEOUT;
 use crate::client::SetClient;
+use crate::client::members::Members;
 
 const REPORT_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -32,6 +33,15 @@ pub(super) struct View {
     pub active_set_count: usize,
     /// In the order of their numbers. All are active, except that the last may be only listed.
     pub expansions: Vec<ExpansionRecord>,
+    /// The members that this node's disks have, by disk index.
+    pub local_roles: BTreeMap<u16, Role>,
+}
+
+impl View {
+    /// Also finds a configured set whose expansion is not listed.
+    pub fn find_possible_set(&self, id: SetId) -> Option<SetClient> {
+        self.sets.get(id.0 as usize).or_else(|| self.configured_sets.get(id.0 as usize)).cloned()
+    }
 }
 
 impl Cluster {
@@ -175,6 +185,7 @@ impl Cluster {
         view.map = Arc::new(map);
         view.expansions.push(record.clone());
         self.replace_retired_clients(view);
+        self.update_members(view, &self.get_membership());
         Ok(())
     }
 
@@ -188,7 +199,7 @@ impl Cluster {
         SetClient::new(
             id,
             generation,
-            map,
+            Members::new(map, &self.get_membership(), id),
             environment,
             config,
             self.nodes.clone(),

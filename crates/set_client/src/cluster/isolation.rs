@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use barrow_placement::ClusterMap;
-use barrow_types::{NodeId, READ_QUORUM};
+use barrow_types::{Membership, NodeId, READ_QUORUM};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -23,7 +23,7 @@ impl Cluster {
     pub async fn probe_isolation(&self) -> bool {
         // The nodes of one set normally decide, so the others are asked only from the second step.
         let (map, set) = (self.get_map(), self.get_local_set());
-        let is_in_set = |&node: &NodeId| set.disks.iter().any(|disk| disk.node == node);
+        let is_in_set = |&node: &NodeId| set.get_disks().iter().any(|disk| disk.node == node);
         let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = map.list_nodes().partition(is_in_set);
         let mut batches = [set_nodes, other_nodes].into_iter();
         // A node refuses the empty request, but any reply shows that it is reachable.
@@ -47,7 +47,7 @@ impl Cluster {
                     continue;
                 }
                 reachable.insert(node);
-                if !is_isolated(&map, &reachable) {
+                if !is_isolated(&map, &self.get_membership(), &reachable) {
                     return false;
                 }
             }
@@ -56,9 +56,13 @@ impl Cluster {
     }
 }
 
-fn is_isolated(map: &ClusterMap, reachable: &BTreeSet<NodeId>) -> bool {
-    let count_members =
-        |set| map.get_members(set).iter().filter(|disk| reachable.contains(&disk.node)).count();
+fn is_isolated(map: &ClusterMap, membership: &Membership, reachable: &BTreeSet<NodeId>) -> bool {
+    let count_members = |set| {
+        map.resolve_members(set, membership)
+            .iter()
+            .filter(|disk| reachable.contains(&disk.node))
+            .count()
+    };
     2 * reachable.len() < map.list_nodes().len()
         && map.list_sets().all(|set| count_members(set) < READ_QUORUM)
 }
@@ -75,8 +79,8 @@ mod tests {
             let map = ClusterMap::new_uniform(ClusterId([0; 16]), node_count, 1).unwrap();
             let nodes = map.get_members(SetId(0)).map(|disk| disk.node);
             let take_nodes = |count| nodes.into_iter().take(count).collect();
-            assert!(is_isolated(&map, &take_nodes(required_count - 1)));
-            assert!(!is_isolated(&map, &take_nodes(required_count)));
+            assert!(is_isolated(&map, &Membership::default(), &take_nodes(required_count - 1)));
+            assert!(!is_isolated(&map, &Membership::default(), &take_nodes(required_count)));
         }
     }
 }

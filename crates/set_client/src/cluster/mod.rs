@@ -2,6 +2,7 @@
 
 mod growth;
 pub(crate) mod isolation;
+mod moves;
 mod retirement;
 mod search;
 mod shared_read;
@@ -12,12 +13,13 @@ use std::sync::Arc;
 use barrow_config::StoreConfig;
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::records::MoveRecord;
 use barrow_rpc::Transport;
 use barrow_runtime::Environment;
 use barrow_types::version::NodeVersions;
-use barrow_types::{DiskId, NodeId, Retirements, SetGeneration, SetId};
+use barrow_types::{DiskId, Membership, NodeId, Retirements, SetGeneration, SetId};
 use futures::future::join_all;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
 
 use self::growth::View;
@@ -25,6 +27,7 @@ pub use self::shared_read::SharedRead;
 pub use self::upgrade::{ABSENCE_TIMEOUT, UpgradeError};
 use crate::Workers;
 use crate::client::SetClient;
+use crate::client::members::Members;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
 use crate::peer_clocks::PeerClocks;
@@ -57,6 +60,9 @@ pub struct Cluster {
     view: RwLock<View>,
     /// Changes only while `view` is locked.
     retirements: watch::Sender<Retirements>,
+    /// Changes only while `view` is locked.
+    membership: watch::Sender<Arc<Membership>>,
+    move_record: Mutex<Option<Arc<MoveRecord>>>,
     map_read: SharedRead,
     layout_conflict: SetOnce<String>,
 }
@@ -68,12 +74,13 @@ impl Cluster {
         let (nodes, resources) =
             (NodeClient { local_node: node, transport }, Arc::new(Resources::new(&config)));
         let config = Arc::new(config);
+        let membership = Arc::<Membership>::default();
         let create_client = |id| {
             let (environment, config) = (environment.clone(), config.clone());
             SetClient::new(
                 id,
                 SetGeneration::FIRST,
-                &map,
+                Members::new(&map, &membership, id),
                 environment,
                 config,
                 nodes.clone(),
@@ -91,6 +98,7 @@ impl Cluster {
             successors: Default::default(),
             active_set_count,
             expansions: Vec::new(),
+            local_roles: moves::resolve_roles(&map, &membership, node),
         };
         Self {
             node,
@@ -104,6 +112,8 @@ impl Cluster {
             resources,
             view: RwLock::new(view),
             retirements: watch::Sender::default(),
+            membership: watch::Sender::new(membership),
+            move_record: Mutex::default(),
             map_read: SharedRead::default(),
             layout_conflict: SetOnce::new(),
         }
@@ -123,7 +133,7 @@ impl Cluster {
     /// Panics unless `id` comes from the latest map or from the configured one. The latest lacks an
     /// added node's own sets until their expansion is listed, and again after each start.
     pub fn get_set(&self, id: SetId) -> SetClient {
-        self.find_set(id).unwrap_or_else(|| self.view.read().configured_sets[id.0 as usize].clone())
+        self.view.read().find_possible_set(id).expect("a map of this node has the set")
     }
 
     pub fn list_sets(&self) -> Vec<SetClient> {
@@ -152,9 +162,20 @@ impl Cluster {
         self.view.read().active_set_count
     }
 
-    /// Returns the set of this node's first disk.
+    /// Returns a set that has a member on this node, or had one if the node has none now.
     pub fn get_local_set(&self) -> SetClient {
-        self.get_set(self.map.locate_disk(DiskId { node: self.node, index: 0 }).0)
+        self.select_local_set(0)
+    }
+
+    /// Like [`Self::get_local_set`]. Consecutive values of `index` cycle through the node's members.
+    pub fn select_local_set(&self, index: usize) -> SetClient {
+        let view = self.view.read();
+        let roles = view.local_roles.values();
+        let role = roles.clone().nth(index % roles.len().max(1));
+        role.and_then(|role| view.find_possible_set(role.set)).unwrap_or_else(|| {
+            let (set, _) = self.map.locate_disk(DiskId { node: self.node, index: 0 });
+            view.find_possible_set(set).expect("the configured map has this node's sets")
+        })
     }
 
     pub fn call_node<C: NodeCall>(

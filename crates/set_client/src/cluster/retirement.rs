@@ -65,8 +65,13 @@ impl Cluster {
     /// Like [`Self::get_set`], but also returns a successor that is pending. Only its members and
     /// the reset may use that.
     pub fn get_latest_generation(&self, id: SetId) -> SetClient {
-        let successor = self.view.read().successors.get(&id).cloned();
-        successor.unwrap_or_else(|| self.get_set(id))
+        self.find_latest_generation(id).expect("a map of this node has the set")
+    }
+
+    /// Returns `None` for a set of an expansion that this node has yet to learn of.
+    pub fn find_latest_generation(&self, id: SetId) -> Option<SetClient> {
+        let view = self.view.read();
+        view.successors.get(&id).cloned().or_else(|| view.find_possible_set(id))
     }
 
     /// Returns the configured map if that is a later epoch than [`Self::get_map`].
@@ -84,6 +89,7 @@ impl Cluster {
             transport: self.nodes.transport.clone(),
         });
         *reset_view.view.get_mut() = self.view.read().clone();
+        reset_view.membership.send_replace(self.get_membership());
         reset_view.adopt_retirements(activated);
         reset_view.mark_retirements_loaded();
         reset_view

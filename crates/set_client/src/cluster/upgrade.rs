@@ -13,7 +13,7 @@ use std::time::Duration;
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{AbsenceReport, ExchangeVersion, ProbeAbsentNodes, VersionReport};
 use barrow_types::version::{ClusterVersion, OLDEST_VERSION, UnsupportedClusterVersion};
-use barrow_types::{DiskId, NodeId, READ_QUORUM, SetId, WRITE_QUORUM};
+use barrow_types::{DiskId, Membership, NodeId, READ_QUORUM, SetId, WRITE_QUORUM};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
@@ -57,6 +57,7 @@ impl UpgradeError {
 /// The reports of the nodes that answered.
 struct Survey {
     map: Arc<ClusterMap>,
+    membership: Arc<Membership>,
     reports: BTreeMap<NodeId, VersionReport>,
 }
 
@@ -79,7 +80,8 @@ impl Survey {
             *self.reports.get(&disk.node)?.required_by_disks.get(disk.index as usize)?
         };
         for set in self.map.list_sets() {
-            let members = self.map.get_members(set).iter();
+            let members = self.map.resolve_members(set, &self.membership);
+            let members = members.iter();
             let is_complete = members.clone().all(|disk| self.reports.contains_key(&disk.node));
             let required_count = if is_complete { READ_QUORUM } else { incomplete_set_quorum };
             let disk_count = members.filter(|disk| find_required(disk) >= Some(version)).count();
@@ -194,6 +196,10 @@ impl Cluster {
         let map = self.get_map();
         let read_report = |node| async move { Some((node, self.exchange_version(node).await?)) };
         let reports = join_all(map.list_nodes().map(read_report)).await;
-        Survey { map, reports: reports.into_iter().flatten().collect() }
+        Survey {
+            map,
+            membership: self.get_membership(),
+            reports: reports.into_iter().flatten().collect(),
+        }
     }
 }

@@ -17,7 +17,7 @@ impl SetClient {
         upload: UploadRef,
         part: &PartInfo,
     ) {
-        let report = (self.disks[member], upload, part.number);
+        let report = (self.get_disk(member), upload, part.number);
         let mut pending_reports = self.resources.pending_reports.lock();
         if pending_reports.len() >= MAX_PENDING_REPORTS || !pending_reports.insert(report) {
             return;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
-use barrow_types::{DiskId, MemberSet, PartNumber, SetId, UploadRef};
+use barrow_types::{DiskId, MemberSet, NodeId, PartNumber, SetId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
@@ -37,6 +37,8 @@ pub struct Resources {
     pub(crate) retirements_loaded: SetOnce<()>,
     /// The successors that a reset has yet to activate.
     pub(crate) pending_sets: Mutex<BTreeSet<SetId>>,
+    /// The node that has last refused an address.
+    pub(crate) address_refusals: watch::Sender<NodeId>,
     pub emptied_keys: EmptiedKeys,
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
@@ -66,6 +68,7 @@ impl Resources {
         Self {
             retirements_loaded: SetOnce::new(),
             pending_sets: Mutex::default(),
+            address_refusals: watch::Sender::new(NodeId(0)),
             emptied_keys: EmptiedKeys::default(),
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),

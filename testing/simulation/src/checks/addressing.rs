@@ -23,8 +23,12 @@ pub async fn check_addressing(world: &World, node: NodeId) -> Result<()> {
     for set in 0..=world.list_installed_sets().len() {
         for member in 0..=SET_SIZE {
             let id = SetId(set as u32);
-            let address =
-                MemberAddress { set: id, generation: retirements.get_generation(id), member };
+            let address = MemberAddress {
+                set: id,
+                generation: retirements.get_generation(id),
+                member,
+                epochs: Default::default(),
+            };
             let disk = world.list_installed_sets().get(set).and_then(|set| set.disks.get(member));
             let own_index = disk.filter(|disk| disk.node == node).map(|disk| disk.index);
             check_address(world, node, address, own_index)
@@ -39,7 +43,7 @@ pub async fn check_addressing(world: &World, node: NodeId) -> Result<()> {
 pub async fn check_retired_address(world: &World, set: &DriveSet, member: usize) -> Result<()> {
     let cluster = &world.get_endpoint(set.get_node(member)).node.cluster.clone();
     let generation = cluster.get_retirements().get_format_generation();
-    let address = MemberAddress { set: set.id, generation, member };
+    let address = MemberAddress { set: set.id, generation, member, epochs: Default::default() };
     let reply = send_ping(world, set.get_node(member), address).await?;
     ensure!(reply.is_err(), "a successor has executed a message for {address:?}");
     Ok(())

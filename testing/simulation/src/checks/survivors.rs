@@ -48,14 +48,14 @@ async fn make_open_upload_unreadable(workload: &Workload<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Returns the members of `set` on two thirds of its nodes.
+/// Returns the members of `set` on two thirds of its nodes. After moves, which can leave the nodes
+/// with different numbers of members, it omits or adds some to get 8.
 fn choose_survivors(world: &World, set: &DriveSet) -> BTreeSet<DiskId> {
     let nodes = Vec::from_iter(BTreeSet::from(set.disks.map(|disk| disk.node)));
     let indexes = world.random.choose_indexes(nodes.len() * READ_QUORUM / SET_SIZE, nodes.len());
-    let survives = |disk: &DiskId| indexes.iter().any(|&index| nodes[index] == disk.node);
-    let survivors: BTreeSet<_> = set.disks.into_iter().filter(survives).collect();
-    assert_eq!(survivors.len(), READ_QUORUM, "the set is spread unevenly over its nodes");
-    survivors
+    let mut disks = *set.disks;
+    disks.sort_by_key(|disk| !indexes.iter().any(|&index| nodes[index] == disk.node));
+    disks.into_iter().take(READ_QUORUM).collect()
 }
 
 /// Restarts only the nodes of `survivors`. Their other drives fail every operation.

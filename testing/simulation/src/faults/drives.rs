@@ -22,9 +22,11 @@ impl Incident<'_> {
         let mut members = self.world.random.choose_members(other_count);
         members.insert(self.member);
         tracing::info!(set = self.set.id.0, ?members, "drives are impaired");
+        // The members may move meanwhile.
+        let drives: Vec<_> = members.iter().map(|member| &self.set.drives[member]).collect();
         let set_field = |value: T| {
-            for member in members.iter() {
-                self.set.drives[member].change_faults(|faults| *field(faults) = value.clone());
+            for drive in &drives {
+                drive.change_faults(|faults| *field(faults) = value.clone());
             }
         };
         set_field(value);

@@ -19,10 +19,11 @@ pub async fn cut_cluster_power(incident: &Incident<'_>) {
 
 /// Power fails between two file operations of one job.
 pub async fn cut_power_in_job(incident: &Incident<'_>) {
-    incident.get_drive().change_faults(|faults| faults.crash_rate = 0.05);
+    let (drive, node) = (incident.get_drive(), incident.get_drive_node());
+    drive.change_faults(|faults| faults.crash_rate = 0.05);
     sleep(incident.duration).await;
-    incident.get_drive().change_faults(|faults| faults.crash_rate = 0.0);
-    incident.stop_nodes(&[incident.get_drive_node()], World::cut_power).await;
+    drive.change_faults(|faults| faults.crash_rate = 0.0);
+    incident.stop_nodes(&[node], World::cut_power).await;
 }
 
 pub async fn pause_node(incident: &Incident<'_>) {

@@ -213,7 +213,7 @@ async fn run_under_faults<F: Future<Output = Result<()>>>(
 
 async fn wait_until_serving(world: &World) -> Result<()> {
     wait_until("all drives serve", async || {
-        let mut disks = world.list_installed_sets().iter().flat_map(|set| set.disks);
+        let mut disks = world.list_installed_sets().iter().flat_map(|set| *set.disks);
         Ok(disks.all(|disk| world.is_serving(disk)).then_some(()).context("one does not"))
     })
     .await

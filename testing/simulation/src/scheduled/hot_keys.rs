@@ -93,7 +93,7 @@ impl Workload<'_> {
     fn get_queue_node(&self, offset: usize) -> NodeId {
         let (world, key) = (self.world, &self.keys[0].name);
         let set = world.get_endpoint(world.nodes[0]).node.cluster.list_sets().remove(0);
-        set.disks[(usize::from(RegisterId::for_key(key).0[31]) + offset) % SET_SIZE].node
+        set.get_disk((usize::from(RegisterId::for_key(key).0[31]) + offset) % SET_SIZE).node
     }
 }
 

@@ -58,7 +58,7 @@ fn listing_of_long_keys_fits_the_replies_of_dense_nodes() -> Result<()> {
         let selection = Selection::new(ALL_OBJECTS_SCOPE, "");
         // One disk stands in for each of 120.
         let scans = Vec::from_iter((0..120).map(|_| DiskScanRequest {
-            address: cluster.get_set(set.id).get_address(0),
+            address: cluster.get_set(set.id).get_address(&cluster.get_set(set.id).get_members(), 0),
             start: selection.prefix.clone(),
             limit: 1000,
         }));

@@ -14,6 +14,7 @@ mod idle_uploads;
 mod inspection;
 mod interrupted_repair;
 mod listing;
+mod moves;
 mod parts;
 mod pause;
 mod placement;

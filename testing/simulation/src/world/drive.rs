@@ -1,7 +1,7 @@
 //! A simulated drive: a file tree with faults, power loss, state loss and damage.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,6 +28,8 @@ pub struct DriveFaults {
     pub stalled_until: Option<Instant>,
     /// Probability that any operation fails without effect.
     pub error_rate: f64,
+    /// Whether every operation fails. No fault of a round ends that.
+    pub is_dead: bool,
     /// Probability that a sync fails. The unsynced data of a file is then lost or saved.
     pub sync_error_rate: f64,
     /// Whether a failed sync also loses the unsynced data of all other shards.
@@ -61,6 +63,9 @@ pub(super) struct DriveState {
     synced_paths: BTreeSet<String>,
     /// What `synced_paths` was at each state loss, and the time of that.
     lost_states: Vec<(Instant, BTreeSet<String>)>,
+    /// The drives that had its member before it, each with the time of the move off it. One may store
+    /// files after that time, until its node learns of the move.
+    predecessors: Vec<(Instant, Weak<Mutex<DriveState>>)>,
     /// When a process deleted each intact shard.
     pub deletion_times: BTreeMap<String, Instant>,
 }
@@ -118,6 +123,7 @@ impl Drive {
             last_full_time: None,
             synced_paths: BTreeSet::new(),
             lost_states: Vec::new(),
+            predecessors: Vec::new(),
             deletion_times: BTreeMap::new(),
         };
         Self { random, sync_time, state: Arc::new(Mutex::new(state)) }
@@ -156,14 +162,33 @@ impl Drive {
     /// Returns, for each period between state losses that ended at `time` or later, the files that
     /// were durable as a whole in it. The last period is the current one.
     pub fn list_synced_paths(&self, time: Instant) -> Vec<BTreeSet<String>> {
+        let inherited = self.list_inherited_paths().into_iter().map(|(_, paths)| paths);
         let state = self.state.lock();
         let lost = state.lost_states.iter().filter(|(loss_time, _)| *loss_time >= time);
-        lost.map(|(_, paths)| paths).chain([&state.synced_paths]).cloned().collect()
+        inherited
+            .chain(lost.map(|(_, paths)| paths).chain([&state.synced_paths]).cloned())
+            .collect()
+    }
+
+    /// Records that the member of `source` has moved to this drive.
+    pub(super) fn succeed_drive(&self, source: &Self) {
+        let mut predecessors = source.state.lock().predecessors.clone();
+        predecessors.push((Instant::now(), Arc::downgrade(&source.state)));
+        self.state.lock().predecessors = predecessors;
+    }
+
+    fn list_inherited_paths(&self) -> Vec<(Instant, BTreeSet<String>)> {
+        let predecessors = self.state.lock().predecessors.clone();
+        let read_paths = |(time, state): (_, Weak<Mutex<DriveState>>)| {
+            Some((time, state.upgrade()?.lock().synced_paths.clone()))
+        };
+        predecessors.into_iter().filter_map(read_paths).collect()
     }
 
     /// Returns whether all of `paths` were durable when the drive lost state at `time`.
     pub fn had_synced_before_loss(&self, time: Instant, paths: &[String]) -> bool {
-        self.state.lock().lost_states.iter().any(|(loss_time, synced)| {
+        let inherited = self.list_inherited_paths();
+        self.state.lock().lost_states.iter().chain(&inherited).any(|(loss_time, synced)| {
             *loss_time == time && paths.iter().all(|path| synced.contains(path))
         })
     }

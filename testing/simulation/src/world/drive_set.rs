@@ -6,6 +6,7 @@ use barrow_types::{DiskId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::by_member::ByMember;
 use super::publications::Publications;
 use super::{Drive, Snapshot};
 
@@ -19,9 +20,8 @@ pub struct StateLoss {
 
 pub struct DriveSet {
     pub id: SetId,
-    pub disks: [DiskId; SET_SIZE],
-    /// Indexed by member.
-    pub drives: [Drive; SET_SIZE],
+    pub disks: ByMember<DiskId>,
+    pub drives: ByMember<Drive>,
     /// When each member lost state, since the cluster last converged.
     pub state_losses: Mutex<Vec<StateLoss>>,
     /// When single files of each member were damaged or removed, since the cluster last converged.
@@ -42,8 +42,8 @@ impl DriveSet {
     ) -> Self {
         Self {
             id,
-            disks,
-            drives,
+            disks: ByMember::new(disks),
+            drives: ByMember::new(drives),
             publications,
             state_losses: Mutex::default(),
             damages: Mutex::default(),

@@ -1,12 +1,14 @@
 //! The simulated cluster: real nodes on modelled processes, drives and network.
 
 pub mod admission;
+mod by_member;
 mod drive;
 mod drive_set;
 mod file_tree;
 mod jobs;
 mod message_rules;
 mod mount;
+mod moves;
 mod network;
 mod parameters;
 mod process;
@@ -16,9 +18,11 @@ mod random;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_config::{ClusterSecrets, Secret};
 use barrow_disk::DiskState;
+use barrow_maintenance::get_disk_status;
 use barrow_node::{Node, create_service};
 use barrow_placement::{AddedNode, Expansion};
 use barrow_protocol::reports::DiskStatus;
@@ -26,13 +30,16 @@ use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
 use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
-    DiskId, MemberIndex, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId, WRITE_QUORUM,
+    DiskId, MemberIndex, Membership, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId,
+    WRITE_QUORUM,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::moves::SPARES_PER_NODE;
 use crate::world::admission::CheckedAdmission;
+use barrow_types::SET_SIZE;
 pub use drive::{
     CAPACITY_BYTES, Drive, DriveFaults, FULL_DRIVE_FREE_BYTES, RegisterFile, Snapshot,
 };
@@ -56,6 +63,12 @@ pub struct World {
     pub sets: Vec<DriveSet>,
     /// Indexed by node id. Each has the node's state file.
     pub system_drives: Vec<Drive>,
+    /// Those of the sets and the spares.
+    pub drives: BTreeMap<DiskId, Drive>,
+    /// The nodes start without their spares while this is `None`.
+    spare_delay: Cell<Option<Duration>>,
+    dead_nodes: RefCell<BTreeSet<NodeId>>,
+    membership: watch::Sender<Membership>,
     pub start: Instant,
     /// The nodes that start with the previous cluster version as their newest.
     pub old_programs: RefCell<BTreeSet<NodeId>>,
@@ -88,9 +101,19 @@ impl World {
         tracing::debug!(?parameters, "the cluster starts");
         let (map, network) = (&parameters.map, Network::new(random.clone()));
         let create_drive = || Drive::new(random.clone(), parameters.sync_time);
+        let disks = map.list_nodes().flat_map(|node| {
+            let count = map.get_node(node).disk_count + SPARES_PER_NODE;
+            (0..count as u16).map(move |index| DiskId { node, index })
+        });
+        let drives: BTreeMap<_, _> = disks.map(|disk| (disk, create_drive())).collect();
         let create_set = |id| {
-            let drives = std::array::from_fn(|_| create_drive());
-            DriveSet::new(id, *map.get_members(id), drives, network.publications.clone())
+            let disks = *map.get_members(id);
+            DriveSet::new(
+                id,
+                disks,
+                disks.map(|disk| drives[&disk].clone()),
+                network.publications.clone(),
+            )
         };
         let initial_nodes = map.get_initial_map().list_nodes();
         let old_programs = initial_nodes.clone().filter(|_| parameters.has_old_programs);
@@ -98,6 +121,10 @@ impl World {
             nodes: map.list_nodes().collect(),
             sets: map.list_sets().map(create_set).collect(),
             system_drives: map.list_nodes().map(|_| create_drive()).collect(),
+            drives,
+            spare_delay: Cell::default(),
+            dead_nodes: RefCell::default(),
+            membership: watch::Sender::default(),
             network,
             start: Instant::now(),
             old_programs: RefCell::new(old_programs.collect()),
@@ -155,9 +182,10 @@ impl World {
 
     /// Returns the drives of `node`, in the order of its disk indexes.
     fn list_drives(&self, node: NodeId) -> impl Iterator<Item = &Drive> {
-        let locations =
-            self.parameters.map.list_disks(node).map(|disk| self.parameters.map.locate_disk(disk));
-        locations.map(|(set, member)| &self.sets[set.0 as usize].drives[member])
+        let drives = self.drives.iter().filter(move |(disk, _)| disk.node == node);
+        let is_mounted =
+            |disk| self.spare_delay.get().is_some() || self.parameters.map.contains_disk(disk);
+        drives.filter(move |&(&disk, _)| is_mounted(disk)).map(|(_, drive)| drive)
     }
 
     pub fn get_endpoint(&self, node: NodeId) -> Endpoint {
@@ -178,14 +206,20 @@ impl World {
     }
 
     fn find_serving_status(&self, disk: DiskId) -> Option<DiskStatus> {
-        let mut statuses = self.get_endpoint(disk.node).node.list_disk_statuses();
-        let status = statuses.swap_remove(usize::from(disk.index));
+        let status =
+            get_disk_status(&self.get_endpoint(disk.node).node.slots[usize::from(disk.index)])?;
         (self.is_alive(disk.node) && status.state == DiskState::Serving).then_some(status)
     }
 
-    /// Makes every operation fail on the drives that `is_failing` selects, and none on the others.
+    /// Makes every operation fail on the drives that `is_failing` selects, and none on the other
+    /// members. The drives without a member fail if any is selected.
     pub fn fail_drives(&self, is_failing: impl Fn(&DriveSet, MemberIndex) -> bool) {
         self.has_had_faults.set(true);
+        let has_failing_member = |set| (0..SET_SIZE).any(|member| is_failing(set, member));
+        let error_rate = self.sets.iter().any(has_failing_member).into();
+        for drive in self.drives.values() {
+            drive.change_faults(|faults| faults.error_rate = error_rate);
+        }
         for set in &self.sets {
             for (member, drive) in set.drives.iter().enumerate() {
                 drive.change_faults(|faults| faults.error_rate = is_failing(set, member).into());
@@ -218,9 +252,9 @@ impl World {
         self.sets.iter().any(|set| set.disks.iter().filter(is_wrong).count() > WRITE_QUORUM / 2)
     }
 
-    /// Does nothing if `node` is running.
+    /// Does nothing if `node` is running, or was destroyed.
     pub fn start_node(&self, node: NodeId) {
-        if self.is_alive(node) {
+        if self.is_alive(node) || self.dead_nodes.borrow().contains(&node) {
             return;
         }
         let mut process =
@@ -234,10 +268,12 @@ impl World {
         let initial_map = Arc::new(self.parameters.map.get_initial_map());
         let added_nodes = &self.nodes[initial_map.list_nodes().len()..];
         let is_added = added_nodes.contains(&node);
+        let mut config = self.parameters.config.clone();
+        config.repair.spare_delay = self.spare_delay.get().unwrap_or(config.repair.spare_delay);
         let options = ClusterOptions {
             node,
             map: if is_added { self.parameters.map.clone() } else { initial_map },
-            config: self.parameters.config.clone(),
+            config,
             environment: Environment::new(Arc::new(process.clone())),
             transport: self.network.create_transport(node, process.clone(), versions),
         };
@@ -254,6 +290,7 @@ impl World {
             service: create_service(started.clone()),
         };
         self.network.endpoints.lock().insert(node, endpoint);
+        self.watch_membership(&started);
         started.start_background_tasks();
         if is_added {
             let describe_node = |&node| AddedNode {

@@ -58,7 +58,7 @@ impl Mount {
         if random.generate_bool(faults.crash_rate) {
             self.process.kill();
         }
-        if !self.process.is_alive() || random.generate_bool(faults.error_rate) {
+        if !self.process.is_alive() || faults.is_dead || random.generate_bool(faults.error_rate) {
             return Err(self.draw_device_error());
         }
         Ok(())

@@ -57,6 +57,9 @@ impl TrafficHistory {
                 sum.stored_bytes += sample.stored_bytes;
                 sum.sent_bytes += sample.sent_bytes;
                 sum.failure_count += sample.failure_count;
+                // Added nodes count themselves before the others do.
+                let counts = [sum.cluster_node_count, sample.cluster_node_count].into_iter();
+                sum.cluster_node_count = counts.filter(|&count| count > 0).min().unwrap_or(0);
             }
         }
         self.sums = self.sums.split_off(&(end_unix_seconds - HISTORY_SECONDS));

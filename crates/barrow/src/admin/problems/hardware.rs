@@ -9,11 +9,15 @@ use barrow_set_client::compute_median;
 
 use super::Severity::{Notice, Warning};
 use super::retirement::find_retired_disk;
-use super::sets::{is_nearly_full, may_need_every_disk};
+use super::sets::{can_rebuild_disks, is_nearly_full, may_need_every_disk};
 use super::{NEARLY_FULL_FRACTION, Problem};
 use crate::admin::output::{compute_used_fraction, format_age, format_bytes, format_fullness};
 
 const REPLACE_DISK: &str = "Replace the disk, and mount an empty file system at this path.";
+const REPLACE_AND_KEEP_DISK: &str = "Replace the disk, and mount an empty file system at this path. \
+                                     Keep the old disk until status is healthy.";
+const CHECK_FAILING_DISK: &str = "Check dmesg, smartctl, the mount and its permissions. Replace the \
+                                  disk if it stays so.";
 const CHECK_DISK: &str = "Check dmesg and smartctl. Replace the disk if it stays so.";
 const KEEP_DISK: &str = "Correct the fault if you can, but do not erase or discard the disk: its set \
                          may need its data. See \"Objects at risk\" in the runbook.";
@@ -26,9 +30,14 @@ pub fn list_hardware_problems(
     let nodes = cluster.nodes.iter();
     let mut problems = Vec::new();
     for (index, node) in nodes.clone().enumerate() {
+        if node.disks.is_empty() && cluster.moves.drained_nodes.contains(&node.name) {
+            continue;
+        }
         problems.extend(find_node_problem(node, gateways, rpc_addresses.get(index)));
         problems.extend(find_restart_problem(node));
-        problems.extend(node.workers.iter().filter_map(|it| find_worker_problem(&node.name, it)));
+        problems.extend(
+            node.workers.iter().filter_map(|worker| find_worker_problem(&node.name, worker)),
+        );
     }
     let mut disks: Vec<_> =
         nodes.filter(|node| node.error.is_none()).flat_map(|node| &node.disks).collect();
@@ -43,14 +52,17 @@ pub fn list_hardware_problems(
     for disk in disks {
         let set = cluster.sets.get(disk.set as usize);
         let size_problem =
-            sizes_by_set.get(&disk.set).and_then(|it| find_size_problem(disk, set, it));
+            sizes_by_set.get(&disk.set).and_then(|sizes| find_size_problem(disk, set, sizes));
         let problem = find_retired_disk(disk).or_else(|| find_disk_problem(disk, set));
         let disk_problems = problem.into_iter().chain(size_problem).chain(find_watch_problem(disk));
-        problems.extend(disk_problems.chain(list_worker_problems(disk)).map(|problem| Problem {
+        let set = Some(disk.set);
+        problems.extend(disk_problems.map(|problem| Problem {
             path: disk.path.clone(),
-            set: Some(disk.set),
+            set,
             ..problem
         }));
+        // A worker also fails because of other disks, so no path invites the replacement of this one.
+        problems.extend(list_worker_problems(disk).map(|problem| Problem { set, ..problem }));
     }
     problems
 }
@@ -71,6 +83,9 @@ fn find_node_problem(
             "It runs, but its peers cannot call it. Check its address in their files, its \
              firewall, its cluster secret and its certificate, and reload them. If it has missed \
              an upgrade, install that."
+        } else if node.disks.is_empty() {
+            "Spares have taken over its members. Repair the node, whose disks then become spares, \
+             or retire it with `barrow admin drain NODE`."
         } else {
             "Check the node's power and network, and `systemctl status barrow` on it. Its disks \
              catch up by themselves."
@@ -108,7 +123,7 @@ fn find_size_problem(disk: &DiskStatus, set: Option<&SetStatus>, sizes: &[u64]) 
             "it has {size} and the rest of its set {median}; once it is full, objects get 11 holders"
         );
         let next_step = choose_advice(set, "Replace it with one of the set's size.");
-Problem::new(Notice, &disk.id, "small", cause, next_step)
+        Problem::new(Notice, &disk.id, "small", cause, next_step)
     })
 }
 
@@ -131,7 +146,13 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
             (Warning, &*state, String::new(), next_step)
         }
         DiskState::Failed => {
-            (Warning, &*state, "it returns I/O errors".into(), choose_advice(set, REPLACE_DISK))
+            let next_step = match set {
+                Some(set) if may_need_every_disk(set) && can_rebuild_disks(set) => {
+                    REPLACE_AND_KEEP_DISK
+                }
+                _ => choose_advice(set, REPLACE_DISK),
+            };
+            (Warning, &*state, "it returns I/O errors".into(), next_step)
         }
         DiskState::Unmounted => {
             (Warning, &*state, "nothing is mounted".into(), "Mount the disk at this path.")
@@ -150,12 +171,11 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
             (Warning, "read-only", String::new(), choose_advice(set, next_step))
         }
         DiskState::Serving if disk.error.is_some() => {
-            let next_step = "Correct the mount or its permissions, or replace the disk.";
-            (Warning, "failing", String::new(), choose_advice(set, next_step))
+            (Warning, "failing", String::new(), choose_advice(set, CHECK_FAILING_DISK))
         }
         _ if disk.has_recent_errors => {
             let cause = "it has returned I/O errors within the last minute";
-            (Warning, "failing", cause.into(), choose_advice(set, CHECK_DISK))
+            (Warning, "failing", cause.into(), choose_advice(set, CHECK_FAILING_DISK))
         }
         DiskState::Opening => {
             (Notice, &*state, "its node is reading its metadata".into(), "None yet.")
@@ -204,7 +224,8 @@ fn is_access_denied(disk: &DiskStatus) -> bool {
 
 fn list_worker_problems(disk: &DiskStatus) -> impl Iterator<Item = Problem> {
     // The disk's own problem already has the error of a failing catch-up.
-    let workers = disk.workers.iter().filter(|it| !it.is_failing || it.last_error != disk.error);
+    let workers =
+        disk.workers.iter().filter(|worker| !worker.is_failing || worker.last_error != disk.error);
     workers.filter_map(|worker| find_worker_problem(&disk.id, worker))
 }
 
@@ -220,7 +241,7 @@ fn find_worker_problem(owner: &str, worker: &WorkerStatus) -> Option<Problem> {
         let error = worker.last_error.as_deref().unwrap_or_default();
         let cause = format!("{} failures in a row: {error}", worker.consecutive_failures);
         let next_step = "Solve the other problems first. The work is retried.";
-        Problem::new(Notice, subject, "failing", cause, next_step)
+        Problem::new(Notice, subject, "retrying", cause, next_step)
     })
 }
 

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod hardware;
+mod moves;
 mod requests;
 mod retirement;
 mod sets;
@@ -59,8 +60,10 @@ impl Problem {
 impl fmt::Display for Problem {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}: {}", self.subject, self.condition)?;
-        if let (Some(path), Some(set)) = (&self.path, self.set) {
-            write!(formatter, " ({path}, set {set})")?;
+        match (&self.path, self.set) {
+            (Some(path), Some(set)) => write!(formatter, " ({path}, set {set})")?,
+            (Some(path), None) => write!(formatter, " ({path})")?,
+            (None, _) => {}
         }
         write!(formatter, ": {}", self.cause)
     }
@@ -75,6 +78,7 @@ pub fn list_problems(
     let mut problems = sets::list_set_problems(cluster);
     problems.extend(requests::list_request_problems(cluster, gateways));
     problems.extend(hardware::list_hardware_problems(cluster, gateways, rpc_addresses));
+    problems.extend(moves::list_move_problems(cluster));
     problems.extend(list_configuration_problems(&cluster.configuration));
     problems.extend(clocks::list_clock_problems(cluster));
     problems.extend(retirement::list_retired_data(cluster));
@@ -112,6 +116,7 @@ pub fn create_headline(health: Health, problems: &[Problem]) -> Headline {
     };
     let symptoms = [
         (sets::NOT_ANSWERING, "sets not answering"),
+        (sets::STARTING, "sets starting"),
         (sets::REFUSING_WRITES, "refusing writes"),
         (requests::SERVER_ERRORS, "requests failing"),
     ];
@@ -119,7 +124,8 @@ pub fn create_headline(health: Health, problems: &[Problem]) -> Headline {
         problems.iter().any(|problem| problem.condition == condition).then_some(label)
     });
     let severities = problems.iter().map(|problem| problem.severity);
-    let severity = severities.filter(|&it| it > Severity::Notice).max().max(health_severity);
+    let severity =
+        severities.filter(|&severity| severity > Severity::Notice).max().max(health_severity);
     let text = match Vec::from_iter(label.into_iter().chain(symptoms)).join(", ") {
         text if !text.is_empty() => text,
         _ => if severity.is_some() { "needs attention" } else { "healthy" }.to_owned(),

@@ -1,5 +1,6 @@
 //! The problems of whole sets.
 
+use barrow_disk::DiskState;
 use barrow_protocol::reports::{ClusterStatus, DiskStatus, Health, LoadStatus, SetStatus};
 use barrow_types::{READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
@@ -7,27 +8,61 @@ use super::Severity::{Critical, Notice, Warning};
 use super::retirement::find_pending_reset;
 use super::{NEARLY_FULL_FRACTION, Problem};
 use crate::admin::output::{compute_used_fraction, format_fullness};
-use crate::admin::status::list_disks;
 
 pub const NOT_ANSWERING: &str = "not answering";
+pub const STARTING: &str = "starting";
 pub const REFUSING_WRITES: &str = "refusing writes";
 const RESTORE_DISKS: &str = "Bring back the set's nodes and disks, and erase none of them. If 5 \
                              are permanently lost, see \"Lost set\" in the runbook.";
+const REPLACE_DEAD_DISKS: &str = "Bring back the set's nodes and disks, or replace the dead ones. \
+                                  Keep the old disks until status is healthy.";
 
 pub fn list_set_problems(cluster: &ClusterStatus) -> Vec<Problem> {
-    let mut writable_counts = vec![0; cluster.sets.len()];
-    for disk in list_disks(cluster).filter(|disk| is_writable(disk)) {
-        if let Some(count) = writable_counts.get_mut(disk.set as usize) {
-            *count += 1;
+    let mut disks_by_set = vec![Vec::new(); cluster.sets.len()];
+    let answering_nodes = cluster.nodes.iter().filter(|node| node.error.is_none());
+    for disk in answering_nodes.flat_map(|node| &node.disks) {
+        if let Some(disks) = disks_by_set.get_mut(disk.set as usize) {
+            disks.push(disk);
         }
     }
-    let sets = cluster.sets.iter().zip(writable_counts);
     let advice = get_space_advice(cluster);
-    let list_problems = |(set, count)| {
-        let problem = find_pending_reset(set).or_else(|| find_service_problem(set, count, advice));
+    let list_problems = |(set, disks): (&SetStatus, Vec<&DiskStatus>)| {
+        let reset = find_pending_reset(set);
+        if let (None, Some(start)) = (&reset, find_start(set, &disks)) {
+            return [Some(start), None];
+        }
+        let writable_count = disks.into_iter().filter(|disk| is_writable(disk)).count();
+        let problem = reset.or_else(|| find_service_problem(set, writable_count, advice));
         [problem, find_data_problem(set)]
     };
-    sets.flat_map(list_problems).flatten().collect()
+    cluster.sets.iter().zip(disks_by_set).flat_map(list_problems).flatten().collect()
+}
+
+/// Finds a set that serves no reads only because some of its `disks` have yet to finish their start.
+fn find_start(set: &SetStatus, disks: &[&DiskStatus]) -> Option<Problem> {
+    let is_starting = |disk: &&&DiskStatus| {
+        matches!(disk.state, DiskState::Opening | DiskState::CatchingUp)
+            && disk.error.is_none()
+            && !disk.is_stalled
+    };
+    let starting_count = disks.iter().filter(is_starting).count();
+    let working_count = disks.iter().filter(|disk| disk.is_working()).count();
+    let will_serve = starting_count > 0 && starting_count + working_count >= READ_QUORUM;
+    (set.live_disk_count < READ_QUORUM && will_serve).then(|| {
+        let cause = format!("{starting_count} of its disks are opening or catching up");
+        let next_step = "None yet. It serves once 8 of its disks have started.";
+        Problem::new(Critical, format!("set {}", set.set), STARTING, cause, next_step)
+    })
+}
+
+/// Returns whether an empty disk in place of a dead one would get all of its data from the others.
+pub fn can_rebuild_disks(set: &SetStatus) -> bool {
+    set.live_disk_count >= READ_QUORUM && set.health != Health::Unknown && !has_unreadable_data(set)
+}
+
+fn has_unreadable_data(set: &SetStatus) -> bool {
+    let histograms = [set.objects_by_live_holders, set.uploads.by_live_holders];
+    histograms.iter().flat_map(|counts| &counts[..READ_QUORUM]).any(|&count| count > 0)
 }
 
 pub fn is_nearly_full(load: LoadStatus) -> bool {
@@ -74,7 +109,14 @@ fn find_service_problem(
     } else if let count @ ..WRITE_QUORUM = writable_count.min(live_count) {
         let cause =
             format!("{count} of {SET_SIZE} disks can store shards, and writes need {WRITE_QUORUM}");
-        (Critical, REFUSING_WRITES, cause, RESTORE_DISKS)
+        let next_step = if can_rebuild_disks(set) { REPLACE_DEAD_DISKS } else { RESTORE_DISKS };
+        (Critical, REFUSING_WRITES, cause, next_step)
+    } else if live_count == WRITE_QUORUM {
+        let cause =
+            format!("{live_count} of {SET_SIZE} disks are live, so one more failure stops writes");
+        let next_step =
+            "Stop planned work. Bring back the set's other disks, or replace the dead ones.";
+        (Critical, "last write quorum", cause, next_step)
     } else if is_nearly_full(load) {
         (Warning, "nearly full", fullness, space_advice)
     } else {
@@ -84,11 +126,10 @@ fn find_service_problem(
 }
 
 fn get_risk_advice(set: &SetStatus) -> &'static str {
-    let histograms = [set.objects_by_live_holders, set.uploads.by_live_holders];
     if set.live_disk_count < SET_SIZE {
         "Stop planned work, and bring back the disks that have data. `barrow admin at-risk` lists \
          the keys."
-    } else if histograms.iter().flat_map(|it| &it[..READ_QUORUM]).any(|&count| count > 0) {
+    } else if has_unreadable_data(set) {
         "`barrow admin at-risk` lists the keys. If any are lost, keep the set's old disks, and see \
          \"Restore lost objects\" in the runbook."
     } else {

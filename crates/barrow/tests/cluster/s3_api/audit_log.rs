@@ -317,7 +317,7 @@ async fn full_file_stops_no_request_and_its_lines_reach_the_next_file() -> Resul
 
     fill_audit_file(&cluster, &path).await?;
     client.put_object(BUCKET, "second", "content").await?;
-    wait_for_output(&cluster, "admin status", 0, "node0 audit-log: failing").await?;
+    wait_for_output(&cluster, "admin status", 0, "node0 audit-log: retrying").await?;
 
     fs::remove_file(&path)?;
     cluster.send_signal(0, Signal::HUP);

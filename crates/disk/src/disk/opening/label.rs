@@ -3,11 +3,13 @@
 //! The label decides which programs open the disk. It is therefore durable in a new version before
 //! any other file is written in that version.
 
-use barrow_types::Retirements;
 use barrow_types::version::ClusterVersion;
+use barrow_types::{Membership, Retirements};
 
 use crate::files::{MAX_RECORD_FILE_SIZE, read_record_file};
-use crate::format::{LABEL_FILE, Label, TEMPORARY_DIRECTORY, decode_sealed, encode_sealed};
+use crate::format::{
+    LABEL_FILE, Label, LabelFields, TEMPORARY_DIRECTORY, decode_sealed, encode_sealed,
+};
 use crate::registers::LOG_PATH;
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
@@ -39,8 +41,9 @@ fn verify_label(file_system: &dyn FileSystem, expected: Label) -> DiskResult<()>
     let file = file_system.open_file(LABEL_FILE, OpenMode::Read)?;
     let length = file.get_size()?.min(MAX_RECORD_FILE_SIZE) as usize;
     let label: Label = decode_sealed(&file.read_from_device(0, length)?)?;
-    let Label { cluster_version, retirements, .. } = label.clone();
-    match label == (Label { cluster_version, retirements, ..expected }) {
+    let Label { cluster_version, retirements, optional, .. } = label.clone();
+    let optional = LabelFields { membership: optional.membership, ..expected.optional };
+    match label == (Label { cluster_version, retirements, optional, ..expected }) {
         true => Ok(()),
         false => Err(DiskError::Corrupt("the identity in the label".into())),
     }
@@ -84,11 +87,36 @@ impl Disk {
         cluster_version: ClusterVersion,
         retirements: Retirements,
     ) -> DiskResult<()> {
-        let label = Label { cluster_version, retirements, ..self.0.label.clone() };
-        if !self.is_labelled() || *self.0.stored_label.lock() == label {
+        self.change_label(move |label| {
+            label.cluster_version = cluster_version;
+            label.retirements.clone_from(&retirements);
+        })
+        .await
+    }
+
+    /// Durably adds the moves of `membership` to the label. A blank disk keeps them for its first.
+    pub async fn store_membership(&self, membership: &Membership) -> DiskResult<()> {
+        if !self.is_labelled() {
+            self.0.stored_label.lock().optional.membership.merge_membership(membership);
+        }
+        let membership = membership.clone();
+        self.change_label(move |label| _ = label.optional.membership.merge_membership(&membership))
+            .await
+    }
+
+    async fn change_label(&self, change: impl Fn(&mut Label) + Send + 'static) -> DiskResult<()> {
+        let get_changed_label = move |disk: &Self| {
+            let stored = disk.0.stored_label.lock();
+            let mut label = stored.clone();
+            change(&mut label);
+            (label != *stored).then_some(label)
+        };
+        if !self.is_labelled() || get_changed_label(self).is_none() {
             return Ok(());
         }
         self.run_label_job(move |disk, file_system| {
+            // Another change may have come first.
+            let Some(label) = get_changed_label(disk) else { return Ok(()) };
             update_label(file_system, &label)?;
             *disk.0.stored_label.lock() = label;
             Ok(())

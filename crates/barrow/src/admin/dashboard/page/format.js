@@ -1,9 +1,11 @@
 // Numbers as text, and the colours of holder counts.
 
-import { createBadge } from "./elements.js";
+import { createBadge, createElement } from "./elements.js";
 
 export const SET_SIZE = 12;
 const WRITE_QUORUM = 9;
+// The characters at the end of a key that stay visible when it is cut off.
+const KEY_END_LENGTH = 20;
 
 export const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 export const formatCount = (count) => count.toLocaleString("en");
@@ -14,8 +16,16 @@ export const formatSetList = (sets) => `${sets.length > 1 ? "sets" : "set"} ${se
 export const computeUsedFraction = (freeBytes, totalBytes) => (totalBytes > 0 ? 1 - freeBytes / totalBytes : 0);
 
 // A directional control character would reorder the rest of a key.
-export const formatKey = (name) =>
+const formatKey = (name) =>
   name.replace(/\p{Bidi_Control}/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+
+export function createKey(name) {
+  const text = formatKey(name);
+  const characters = [...new Intl.Segmenter().segment(text)].map(({ segment }) => segment);
+  return createElement("span", { class: "key", title: text },
+    createElement("span", { class: "key-start" }, characters.slice(0, -KEY_END_LENGTH).join("")),
+    createElement("span", { class: "key-end" }, characters.slice(-KEY_END_LENGTH).join("")));
+}
 
 export function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);

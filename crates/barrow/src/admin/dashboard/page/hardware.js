@@ -10,7 +10,8 @@ import { bindSelection, getViewParameter, setViewParameter } from "./view.js";
 const SYMBOLS = {
   healthy: "", repairing: "+", behind: "+", checking: "+", small: "<", opening: "↑", blank: "↑",
   "catching up": "↑", slow: "~", "nearly full": "%", full: "F", stalled: "!", failing: "×", failed: "×",
-  unmounted: "U", foreign: "≠", down: "?",
+  unmounted: "U", foreign: "≠", down: "?", draining: "→", "lower tolerance": "≈",
+  spare: "S", receiving: "←", vacated: "–", erasing: "–",
 };
 const HINT = "A disk's darker part is its used space. Each node ends with its permits in use and its " +
   "waiting parts. Select a disk or a set for details.";
@@ -20,6 +21,7 @@ let status = null;
 let problemsBySubject = null;
 
 const getDiskCondition = (node, disk) => (node.error ? "down" : problemsBySubject.get(disk.id)?.condition ?? "healthy");
+const getSpareCondition = (node, { state }) => (node.error ? "down" : state === "ready" ? "spare" : state);
 const getDiskFullness = (disk) => computeUsedFraction(disk.available_bytes, disk.total_bytes);
 const getSetFullness = ({ load }) => computeUsedFraction(load.free_bytes, load.capacity_bytes);
 const describeSpace = (freeBytes, totalBytes) => totalBytes > 0 &&
@@ -38,6 +40,29 @@ function describeDisk(node, disk) {
     disk.has_injected_faults && "has injected faults");
 }
 
+function describeSpare(node, spare) {
+  const departure = status.moves.departures.find(({ disk }) => disk === spare.id);
+  return joinPhrases(
+    `${spare.id}: ${getSpareCondition(node, spare)}`,
+    spare.path,
+    spare.total_bytes > 0 && formatBytes(spare.total_bytes),
+    spare.error,
+    spare.copy && `${formatPercent(spare.copy.completed_fraction)} copied`,
+    departure && `its member of set ${departure.set} has moved to ${departure.target}`);
+}
+
+// Returns the cells of the node's disks that have a member, and then those of its spares.
+const listCells = (node) => [
+  ...node.disks.map((disk) => ({
+    id: disk.id, set: disk.set, fullness: getDiskFullness(disk),
+    condition: getDiskCondition(node, disk), description: describeDisk(node, disk),
+  })),
+  ...node.spares.map((spare) => ({
+    id: spare.id, set: null, fullness: 0,
+    condition: getSpareCondition(node, spare), description: describeSpare(node, spare),
+  })),
+];
+
 function describeSet(set) {
   const condition = problemsBySubject.get(`set ${set.set}`)?.condition ?? set.health.replace("_", " ");
   return joinPhrases(
@@ -49,22 +74,19 @@ function describeSet(set) {
 }
 
 function createNodeRow(node, gateway, selectedSet) {
-  const createCell = (disk) => {
-    const [condition, description] = [getDiskCondition(node, disk), describeDisk(node, disk)];
-    return createElement("button", {
-      class: disk.set === selectedSet ? "disk member" : "disk",
-      style: `--used: ${formatPercent(getDiskFullness(disk))}`,
-      title: description,
-      "aria-label": description,
-      "aria-pressed": disk.id === getViewParameter("disk"),
-      "data-disk": disk.id,
-      "data-condition": condition,
-    }, SYMBOLS[condition] ?? "!");
-  };
+  const createCell = ({ id, set, fullness, condition, description }) => createElement("button", {
+    class: set === selectedSet ? "disk member" : "disk",
+    style: `--used: ${formatPercent(fullness)}`,
+    title: description,
+    "aria-label": description,
+    "aria-pressed": id === getViewParameter("disk"),
+    "data-disk": id,
+    "data-condition": condition,
+  }, SYMBOLS[condition] ?? "!");
   const permitShare = gateway ? gateway.permits_in_use / gateway.permits : 0;
   return createElement("div", { class: "node" },
     createElement("span", { class: "node-name", title: node.name }, node.name),
-    createElement("span", { class: "node-disks" }, ...node.disks.map(createCell)),
+    createElement("span", { class: "node-disks" }, ...listCells(node).map(createCell)),
     createElement("progress", { title: "Permits in use", value: permitShare }),
     createElement("span", { class: "node-queue", title: "Parts waiting" }, `${gateway?.queue_depth || ""}`));
 }
@@ -93,22 +115,21 @@ function renderLegend(conditions) {
 
 function renderNodesAndSets() {
   const { nodes, sets } = status;
-  const disks = nodes.flatMap((node) => node.disks.map((disk) => [node, disk]));
-  const selectedDisk = disks.find(([, disk]) => disk.id === getViewParameter("disk"));
-  const selectedSet = sets.find(({ set }) => `${set}` === `${selectedDisk?.[1].set ?? getViewParameter("set")}`);
+  const cells = nodes.flatMap(listCells);
+  const selectedCell = cells.find(({ id }) => id === getViewParameter("disk"));
+  const selectedSet = sets.find(({ set }) => `${set}` === `${selectedCell?.set ?? getViewParameter("set")}`);
   const gateways = new Map(status.gateways.map((gateway) => [gateway.node, gateway]));
   const grid = getElement("grid");
   grid.style.setProperty("--node-name-width", `${Math.max(...nodes.map((node) => node.name.length)) + 0.5}ch`);
   updateChildren(grid, nodes.map((node) => createNodeRow(node, gateways.get(node.name), selectedSet?.set)));
   updateChildren(getElement("sets"), sets.map((set) => createSetCell(set, selectedSet?.set)));
-  renderLegend(new Set(disks.map((pair) => getDiskCondition(...pair))));
+  renderLegend(new Set(cells.map(({ condition }) => condition)));
 
   const fullest = sets.reduce((first, second) => (getSetFullness(second) > getSetFullness(first) ? second : first));
-  const fullestDisk = disks.map(([, disk]) => disk)
-    .reduce((first, second) => (getDiskFullness(second) > getDiskFullness(first) ? second : first));
+  const fullestDisk = cells.reduce((first, second) => (second.fullness > first.fullness ? second : first));
   setText("set-summary", `fullest: set ${fullest.set} at ${formatPercent(getSetFullness(fullest))}, ` +
-    `${fullestDisk.id} at ${formatPercent(getDiskFullness(fullestDisk))}`);
-  const details = [selectedDisk && describeDisk(...selectedDisk), selectedSet && describeSet(selectedSet)];
+    `${fullestDisk.id} at ${formatPercent(fullestDisk.fullness)}`);
+  const details = [selectedCell?.description, selectedSet && describeSet(selectedSet)];
   getElement("details").classList.toggle("selection", details.some(Boolean));
   setText("details", details.filter(Boolean).join("\n") || HINT);
 }

@@ -30,13 +30,16 @@ function renderProblems({ problems, headline }) {
 }
 
 export function renderOverview(status) {
-  const { nodes, gateways, sets } = status;
+  const { gateways, sets, moves } = status;
+  // A drained node without members may be switched off.
+  const nodes = status.nodes.filter((node) => !node.error || node.disks.length > 0 || !moves.drained_nodes.includes(node.name));
   const disks = nodes.flatMap((node) => node.disks);
   const isComplete = sets.every((set) => set.has_answered);
   const formatShare = (items, isCounted) => `${formatCount(items.filter(isCounted).length)} of ${formatCount(items.length)}`;
   setText("summary", joinPhrases(
     `${formatShare(nodes, (node) => !node.error)} nodes up`,
     `${formatShare(disks, (disk) => disk.state === "serving" && !disk.is_stalled)} disks serving`,
+    moves.spare_count > 0 && `${formatCount(moves.ready_spare_count)} of ${formatCount(moves.spare_count)} spares ready`,
     `objects: ${isComplete ? "" : "at least "}${formatCount(status.object_count)}`));
   renderProblems(status);
 
@@ -53,5 +56,6 @@ export function renderOverview(status) {
 
   const [freeBytes, totalBytes] = [status.usable_free_bytes, status.usable_bytes];
   setText("space", totalBytes > 0 ? `${formatPercent(computeUsedFraction(freeBytes, totalBytes))} used` : "–");
-  setText("free-space", `${formatBytes(freeBytes)} free of ${formatBytes(totalBytes)}`);
+  const spaceBound = sets.every((set) => set.load.capacity_bytes > 0) ? "" : "≥ ";
+  setText("free-space", `${spaceBound}${formatBytes(freeBytes)} free of ${spaceBound}${formatBytes(totalBytes)}`);
 }

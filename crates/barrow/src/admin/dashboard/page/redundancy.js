@@ -2,7 +2,7 @@
 
 import { createElement, getElement, setText, updateChildren } from "./elements.js";
 import {
-  createHolderBadge, formatBytes, formatCount, formatDuration, formatKey, formatRate, formatSetList,
+  SET_SIZE, createHolderBadge, createKey, formatBytes, formatCount, formatDuration, formatRate, formatSetList,
   getHolderCondition, joinPhrases, sumValues,
 } from "./format.js";
 
@@ -11,7 +11,8 @@ const MAX_ROW_COUNT = 500;
 
 let repairedBytesAtStart = null;
 
-function renderHolders({ objects_by_live_holders: counts, objects_in_progress: inProgressCount, sets }) {
+function renderHolders(sets, startingSets, inProgressCount) {
+  const counts = Array.from({ length: SET_SIZE + 1 }, (_, index) => sumValues(sets, (set) => set.objects_by_live_holders[index]));
   const missingSets = sets.filter((set) => !set.has_answered).map((set) => set.set);
   const createGroup = (figure, label, condition) =>
     createElement("div", { "data-condition": condition }, createElement("p", { class: "figure" }, figure), label);
@@ -21,12 +22,14 @@ function renderHolders({ objects_by_live_holders: counts, objects_in_progress: i
   let figure = formatCount(unreadableCount);
   if (missingSets.length > 0) figure = unreadableCount > 0 ? `${figure}+` : "?";
   updateChildren(getElement("holders"), [...groups, createGroup(figure, "unreadable", figure === "0" ? "empty" : "critical")]);
-  setText("objects-in-progress", inProgressCount > 0 && `${formatCount(inProgressCount)} more being written`);
+  setText("objects-in-progress", joinPhrases(
+    inProgressCount > 0 && `${formatCount(inProgressCount)} more being written`,
+    startingSets.length > 0 && `without ${formatSetList(startingSets)}, still starting`));
   setText("missing-objects", missingSets.length > 0 &&
     `No answer from ${formatSetList(missingSets)}. The objects there are unreadable, and not counted.`);
 }
 
-function renderRisks({ sets }) {
+function renderRisks(sets) {
   const listUploads = (set) => set.uploads.named.map(({ upload_id: id, object }) => ({ ...object, id }));
   const entries = sets.flatMap((set) => [...set.named_objects, ...listUploads(set)])
     .sort((first, second) => first.live_holders - second.live_holders).slice(0, MAX_ROW_COUNT);
@@ -36,7 +39,7 @@ function renderRisks({ sets }) {
     totalCount > 0 ? formatCount(totalCount) : "none known");
   updateChildren(getElement("risks"), entries.map(({ name, id, live_holders: holderCount, repair_error: error }) =>
     createElement("div", { class: "risk", "data-key": `${id} ${name}` },
-      createElement("span", { class: "key", title: formatKey(name) }, formatKey(name)),
+      createKey(name),
       createHolderBadge(holderCount),
       id ? createElement("span", { class: "note" }, `upload ${id}`) : null,
       error ? createElement("span", { class: "note" }, `repair failed: ${error}`) : null)));
@@ -66,7 +69,11 @@ function renderRepair({ repair, sets }) {
 }
 
 export function renderRedundancy(status) {
-  renderHolders(status);
+  // Until its disks have opened, a set would count every object as unreadable.
+  const subjects = new Set(status.problems.filter(({ condition }) => condition === "starting").map(({ subject }) => subject));
+  const isStarting = ({ set }) => subjects.has(`set ${set}`);
+  const startedSets = status.sets.filter((set) => !isStarting(set));
+  renderHolders(startedSets, status.sets.filter(isStarting).map(({ set }) => set), status.objects_in_progress);
   renderRepair(status);
-  renderRisks(status);
+  renderRisks(startedSets);
 }

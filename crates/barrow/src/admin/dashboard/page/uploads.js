@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, getElement, setText, updateChildren } from "./elements.js";
 import {
-  createHolderBadge, formatBytes, formatCount, formatDuration, formatKey, formatRate, formatSetList, joinPhrases,
+  createHolderBadge, createKey, formatBytes, formatCount, formatDuration, formatRate, formatSetList, joinPhrases,
 } from "./format.js";
 import { bindControl, bindSelection, getViewParameter } from "./view.js";
 
@@ -29,7 +29,7 @@ function createRow(upload) {
   const createPartCell = (label, content) => createCell(label, upload.common_holder_count === null ? "?" : content);
   return createElement("tr", { class: isSelected ? "selected" : null, "data-key": `${id} ${name}`, "data-upload": id },
     createElement("td", {},
-      createElement("span", { class: "key" }, formatKey(name)),
+      createKey(name),
       isSelected ? createElement("p", { class: "note" }, `set ${upload.set} · upload ${id}`) : null),
     createCell("Age", formatDuration(upload.age_seconds)),
     createPartCell("Parts", formatCount(upload.part_count)),

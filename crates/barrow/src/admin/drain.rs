@@ -1,0 +1,145 @@
+//! `barrow admin drain`, `suspend-spares` and `resume-spares`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use barrow_admin::calls::GetClusterStatus;
+use barrow_admin::{ControlDrains, SuspendSpares};
+use barrow_protocol::reports::{ClusterStatus, Departure, DrainStatus, Health};
+use clap::Args;
+use indicatif::ProgressBar;
+use tokio::time::sleep;
+
+use super::AdminClient;
+use super::output::{format_bytes, summarize_lines};
+use super::status::list_disks;
+use crate::ConfigArgument;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct DrainArguments {
+    /// Disks such as store7/disk3, or nodes. No member moves to a drained node
+    #[arg(value_name = "DISK|NODE", required = true)]
+    names: Vec<String>,
+    /// Show progress, and exit with 0 once they can be switched off
+    #[arg(long)]
+    wait: bool,
+    /// Keep the members that have not moved yet, and let the nodes take members again
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
+    let DrainArguments { names, wait, cancel, config } = arguments;
+    let config = config.load_config()?;
+    for name in &names {
+        let is_known = config.map.find_node(name).is_some() || config.find_disk(name).is_some();
+        ensure!(is_known, "{} has no disk or node named {name:?}", config.path.display());
+    }
+    let client = AdminClient::new(&config)?;
+    client.call_cluster(&ControlDrains { names: names.clone(), is_cancellation: cancel }).await?;
+    if cancel {
+        println!("No further member moves off {}.", names.join(", "));
+    } else if wait {
+        wait_for_drains(&client, &names).await?;
+        println!("Other disks hold everything. You can switch off {}.", names.join(", "));
+    } else {
+        println!("The drain has started. `barrow admin status` shows its progress.");
+    }
+    Ok(())
+}
+
+pub async fn suspend_spares(config: ConfigArgument, is_suspended: bool) -> Result<()> {
+    config.create_admin_client()?.call_cluster(&SuspendSpares { is_suspended }).await?;
+    match is_suspended {
+        true => println!("No spare takes over until you run `barrow admin resume-spares`."),
+        false => println!("Spares take over from disks that are out of service."),
+    }
+    Ok(())
+}
+
+async fn wait_for_drains(client: &AdminClient, names: &[String]) -> Result<()> {
+    let spinner = ProgressBar::new_spinner();
+    spinner.enable_steady_tick(MIN_POLL_INTERVAL);
+    // Only a verdict proves that the targets have everything, so one follows the last sample.
+    let mut is_sample = true;
+    loop {
+        let lines = match client.call_cluster(&GetClusterStatus { is_sample }).await {
+            Ok(status) => list_remaining_work(&status, names)?,
+            Err(error) => vec![format!("{error:#}")],
+        };
+        if lines.is_empty() && !is_sample {
+            spinner.finish_and_clear();
+            return Ok(());
+        }
+        is_sample = !lines.is_empty();
+        if is_sample {
+            spinner.set_message(format!("Draining:{}", summarize_lines(&lines)));
+            sleep((spinner.elapsed() / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+        }
+    }
+}
+
+/// Fails if the drain of `names` cannot finish without an operator.
+fn list_remaining_work(status: &ClusterStatus, names: &[String]) -> Result<Vec<String>> {
+    let is_selected = |disk: &str| {
+        let node = disk.rsplit_once('/').map(|(node, _)| node);
+        names.iter().any(|name| name == disk || Some(name.as_str()) == node)
+    };
+    if !status.moves.is_current {
+        return Ok(vec!["set 0, which decides all moves, does not answer".to_owned()]);
+    }
+    let mut lines = Vec::new();
+    for disk in list_disks(status).filter(|disk| is_selected(&disk.id)) {
+        let Some(drain) = status.moves.drains.iter().find(|drain| drain.disk == disk.id) else {
+            bail!("{} still has a member, because its drain was cancelled", disk.id);
+        };
+        lines.push(format!("{}: {}", disk.id, describe_drain(drain)));
+    }
+    for departure in status.moves.departures.iter().filter(|entry| is_selected(&entry.disk)) {
+        let Departure { disk, target, .. } = departure;
+        if list_disks(status).any(|other| other.id == *target && other.repair.is_blocked) {
+            bail!(
+                "keep {disk}, because the repair of {target} is blocked; see `barrow admin status`"
+            );
+        }
+        if !is_replaced(status, departure) {
+            lines.push(format!("{disk}: {target} is checking its files"));
+        }
+    }
+    Ok(lines)
+}
+
+/// Returns whether the set of `departure` has no use for the files of its old disk.
+pub fn is_replaced(status: &ClusterStatus, departure: &Departure) -> bool {
+    let Some(set) = status.sets.get(departure.set as usize) else { return false };
+    // Another disk of the set may be out of service.
+    let is_settled =
+        set.health == Health::Degraded && !set.has_pending_checks && set.uploads.pending_count == 0;
+    departure.is_refilled && (set.health == Health::Healthy || is_settled)
+}
+
+pub fn describe_drain(drain: &DrainStatus) -> String {
+    let DrainStatus { target, copy, .. } = drain;
+    if let Some(error) = &drain.error {
+        return format!("the copy to {target} waits: {error}");
+    }
+    if copy.is_finished {
+        return format!(
+            "{target} has its shards, and takes over once everything has 9 other holders"
+        );
+    }
+    let remaining = copy.remaining_seconds.map(|seconds| {
+        format!(", {} remaining", humantime::format_duration(Duration::from_secs(seconds)))
+    });
+    format!(
+        "{:.0}% done, {} copied to {target}{}",
+        100.0 * copy.completed_fraction,
+        format_bytes(copy.copied_bytes),
+        remaining.unwrap_or_default()
+    )
+}

@@ -1,0 +1,125 @@
+//! The problems of spares, and the moves in progress.
+
+use std::time::Duration;
+
+use barrow_protocol::reports::{
+    ClusterStatus, MoveStatus, Obstacle, SpareState, SpareStatus, Takeover,
+};
+use barrow_types::MoveCause;
+
+use super::Problem;
+use super::Severity::{Notice, Warning};
+use crate::admin::drain::{describe_drain, is_replaced};
+
+const RESUME: &str = "Run `barrow admin resume-spares` once the planned work has ended.";
+const REPLACE_SPARE: &str =
+    "Replace the disk, and mount an empty file system at this path. It then becomes a spare.";
+const ADD_SPARES: &str = "Replace the failed disks, which then become spares, or add spares; see \
+                          \"Spares\" in the runbook.";
+
+pub fn list_move_problems(cluster: &ClusterStatus) -> Vec<Problem> {
+    let moves = &cluster.moves;
+    let mut problems = Vec::from_iter(find_supply_problem(moves));
+    if moves.spare_count > 0 {
+        problems.extend(moves.takeovers.iter().filter_map(|entry| describe_takeover(moves, entry)));
+    }
+    problems.extend(moves.drains.iter().map(|drain| {
+        let (severity, next_step) = match drain.error {
+            Some(_) => (
+                Warning,
+                "Bring back the disk and its target, or `barrow admin drain --cancel` it.",
+            ),
+            None => (Notice, "None. The drain finishes by itself."),
+        };
+        Problem::new(severity, &drain.disk, "draining", describe_drain(drain), next_step)
+    }));
+    problems.extend(moves.concentrated_disks.iter().map(|disk| {
+        let cause = "the loss of its node or rack now costs its set more disks than planned";
+        let next_step = "None. Its member moves again once another node or rack has a spare.";
+        Problem::new(Notice, disk, "lower tolerance", cause, next_step)
+    }));
+    let nodes = cluster.nodes.iter().filter(|node| !moves.drained_nodes.contains(&node.name));
+    let spares = nodes.flat_map(|node| &node.spares);
+    problems.extend(spares.filter_map(|spare| find_spare_problem(cluster, spare)));
+    problems
+}
+
+fn find_supply_problem(moves: &MoveStatus) -> Option<Problem> {
+    if moves.is_suspended {
+        let cause = "no spare takes over from a disk that is out of service";
+        return Some(Problem::new(Warning, "spares", "suspended", cause, RESUME));
+    }
+    // The same share as in the alert `BarrowSparesLow`.
+    (2 * (moves.ready_spare_count + moves.drains.len()) < moves.spare_count).then(|| {
+        let cause = format!("{} of {} are ready", moves.ready_spare_count, moves.spare_count);
+        Problem::new(Warning, "spares", "running out", cause, ADD_SPARES)
+    })
+}
+
+fn describe_takeover(moves: &MoveStatus, takeover: &Takeover) -> Option<Problem> {
+    let Takeover { disk, target, obstacle, .. } = takeover;
+    let Some(obstacle) = obstacle else {
+        let delay = humantime::format_duration(Duration::from_secs(moves.spare_delay_seconds));
+        let cause =
+            format!("{} takes over once it has been out of service for {delay}", target.as_ref()?);
+        let next_step =
+            "None. Before planned work that takes longer, run `barrow admin suspend-spares`.";
+        return Some(Problem::new(Notice, disk, "spare pending", cause, next_step));
+    };
+    let next_step = match obstacle {
+        Obstacle::Suspended => return None,
+        Obstacle::SeveralSilentNodes => {
+            "Bring back the nodes. If one is lost, `barrow admin drain NODE` moves its members."
+        }
+        Obstacle::TooFewPeers | Obstacle::SourceNeeded | Obstacle::NoDecidingSet => {
+            "Bring back the other disks, or replace the dead ones in their bays."
+        }
+        Obstacle::NoSpare
+        | Obstacle::SparesTooSmall
+        | Obstacle::SparesTooClose
+        | Obstacle::SparesReserved => ADD_SPARES,
+    };
+    Some(Problem::new(Warning, disk, "no takeover", obstacle.to_string(), next_step))
+}
+
+fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Problem> {
+    let departure = cluster.moves.departures.iter().find(|departure| departure.disk == spare.id);
+    let error = spare.error.clone().unwrap_or_default();
+    let (severity, condition, cause, next_step) = match (spare.state, departure) {
+        (SpareState::Ready | SpareState::Receiving | SpareState::Erasing, _) => return None,
+        (_, Some(departure)) if !is_replaced(cluster, departure) => {
+            let cause =
+                format!("its member has moved to {}, which is being filled", departure.target);
+            (Notice, "vacated", cause, "Keep the disk until then. Its shards may still be needed.")
+        }
+        (SpareState::Vacated, Some(departure)) => {
+            let cause = format!("{} has taken over its member", departure.target);
+            match departure.cause {
+                MoveCause::DiskFault => {
+                    let next_step = "It has failed before, so replace it. An empty file system at \
+                                     this path becomes a spare.";
+                    (Warning, "vacated", cause, next_step)
+                }
+                MoveCause::Drain => {
+                    let next_step =
+                        "Remove the disk. An empty file system at this path becomes a spare.";
+                    (Notice, "drained", cause, next_step)
+                }
+                MoveCause::NodeOutage | MoveCause::Tolerance => {
+                    (Notice, "vacated", cause, "None. It becomes a spare once its set is healthy.")
+                }
+            }
+        }
+        (SpareState::Opening | SpareState::Vacated, _) => return None,
+        (SpareState::Failed, _) => (Warning, "failed spare", error, REPLACE_SPARE),
+        (SpareState::Unmounted, _) => {
+            (Warning, "unmounted spare", error, "Mount an empty file system at this path.")
+        }
+        (SpareState::Foreign, _) => {
+            let next_step = "Its data is untouched. Empty it only if no cluster needs it.";
+            (Warning, "foreign spare", error, next_step)
+        }
+    };
+    let problem = Problem::new(severity, &spare.id, condition, cause, next_step);
+    Some(Problem { path: spare.path.clone(), ..problem })
+}

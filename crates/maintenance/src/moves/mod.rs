@@ -1,0 +1,21 @@
+//! Moves members to spares: by itself after a failure, and on request to drain a disk.
+//!
+//! | Module | Runs on | Job |
+//! |---|---|---|
+//! | `survey` | | The state of all members and spares at one time |
+//! | `planner` | | Chooses the spare for a member, without I/O |
+//! | `mover` | One node of set 0 | Times the outages, and commits moves |
+//! | `commands` | Any node | `drain`, and the suspension of automatic moves |
+//! | `report` | Any node | The moves in `barrow admin status` |
+//! | `spare` | Each disk without a member | Checks, fills or erases the disk |
+//! | `copy` | The target of a drain | Copies the source's shards before the move |
+//!
+//! `docs/moves.md` explains why a move is safe.
+
+pub(crate) mod commands;
+mod copy;
+mod mover;
+mod planner;
+mod report;
+mod spare;
+mod survey;

@@ -1,0 +1,311 @@
+//! The worker that moves members without an operator, and that commits every drain.
+//!
+//! It runs on the coordinator of the deciding set. Two movers at a time are harmless, because each
+//! plan replaces only the record that it was made from. The timers are in memory, so a new
+//! coordinator begins the delay again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_placement::Fit;
+use barrow_protocol::StoreError;
+use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::messages::{ProbeAbsentNodes, SurveyNode};
+use barrow_protocol::records::{DECIDING_SET, PlannedMove};
+use barrow_protocol::reports::NodeStatus;
+use barrow_types::version::Feature;
+use barrow_types::{DiskId, MoveCause, NodeId, Role, SET_SIZE, mark_rare_branch};
+use futures::future::join_all;
+use metrics::gauge;
+use tokio::time::{Instant, sleep};
+
+use super::planner::Plan;
+use super::survey::{Member, Survey};
+use crate::administration::Administration;
+
+const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(5);
+/// A disk reports an error for this long, so one error alone must not reach the delay.
+const ERROR_RETENTION: Duration = Duration::from_mins(1);
+
+/// A state of a member that leads to a move once it has lasted for `repair.spare_delay`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Condition {
+    OutOfService,
+    /// Its disk works, but is slow or returns errors.
+    Unreliable,
+    /// A spare would give its set a better tolerance.
+    Concentrated,
+    /// The target of its drain cannot take it.
+    TargetUnusable,
+}
+
+/// For how long each condition has been seen without interruption.
+#[derive(Default)]
+struct Timers {
+    durations: BTreeMap<(DiskId, Condition), Duration>,
+    updated_at: Option<Instant>,
+}
+
+impl Timers {
+    /// A survey that comes later than `max_step` after the previous one adds only that much, because
+    /// the condition may have ended in between.
+    fn update_timers(&mut self, conditions: BTreeSet<(DiskId, Condition)>, max_step: Duration) {
+        let previous = self.updated_at.replace(Instant::now());
+        let step = previous.map_or(Duration::ZERO, |time| time.elapsed().min(max_step));
+        let advance =
+            |key| (key, self.durations.get(&key).map_or(Duration::ZERO, |&sum| sum + step));
+        self.durations = conditions.into_iter().map(advance).collect();
+    }
+
+    fn has_lasted(&self, member: &Member, condition: Condition, duration: Duration) -> bool {
+        self.durations.get(&(member.disk, condition)).is_some_and(|&sum| sum >= duration)
+    }
+}
+
+fn list_conditions(survey: &Survey) -> BTreeSet<(DiskId, Condition)> {
+    let plan = Plan::new(survey);
+    let mut conditions = BTreeSet::new();
+    for member in survey.list_members() {
+        let is_unreliable = member
+            .status
+            .as_ref()
+            .is_some_and(|disk| disk.is_persistently_slow() || disk.has_recent_errors);
+        let is_concentrated = member.role.epoch > 0
+            && plan.rate_fit(member, member.disk) != Fit::KeepsTolerance
+            && plan
+                .list_free_spares()
+                .any(|spare| plan.rate_fit(member, spare) == Fit::KeepsTolerance);
+        let drain = survey.record.drains.get(&member.disk);
+        let states = [
+            (
+                Condition::OutOfService,
+                member.is_out_of_service() && plan.check_outage(member).is_ok(),
+            ),
+            (Condition::Unreliable, is_unreliable),
+            (Condition::Concentrated, is_concentrated),
+            (
+                Condition::TargetUnusable,
+                drain.is_some_and(|drain| !plan.is_target_usable(member, drain.target)),
+            ),
+        ];
+        let present = states.into_iter().filter(|&(_, is_present)| is_present);
+        conditions.extend(present.map(|(condition, _)| (member.disk, condition)));
+    }
+    conditions
+}
+
+/// Covers the whole cluster. All are 0 on the nodes that do not run the mover.
+#[derive(Default)]
+struct SpareGauges {
+    spare_count: usize,
+    ready_count: usize,
+    /// The members that are still out of service after `repair.spare_delay`.
+    waiting_count: usize,
+    is_suspended: bool,
+}
+
+impl SpareGauges {
+    fn export_gauges(&self) {
+        gauge!("barrow_spares").set(self.spare_count as f64);
+        gauge!("barrow_spares_ready").set(self.ready_count as f64);
+        gauge!("barrow_members_without_spare").set(self.waiting_count as f64);
+        gauge!("barrow_spares_suspended").set(f64::from(self.is_suspended));
+    }
+}
+
+/// One survey, and the plan that follows from it.
+struct Pass<'a> {
+    administration: &'a Administration,
+    survey: &'a Survey,
+    nodes: &'a [NodeStatus],
+    timers: &'a Timers,
+    delay: Duration,
+    plan: Plan<'a>,
+}
+
+impl<'a> Pass<'a> {
+    async fn add_takeovers(&mut self) {
+        let mut outages = self.plan.list_outages();
+        outages
+            .retain(|member| self.timers.has_lasted(member, Condition::OutOfService, self.delay));
+        let has_silent_node =
+            outages.iter().any(|member| self.survey.silent_nodes.contains(&member.disk.node));
+        let is_silence_confirmed = has_silent_node && self.confirm_silence().await;
+        outages.retain(|member| {
+            (is_silence_confirmed || !self.survey.silent_nodes.contains(&member.disk.node))
+                && self.plan.plan_takeover(member).is_ok()
+        });
+        for member in self.select_dispensable(outages).await {
+            if let Ok(planned) = self.plan.plan_takeover(member) {
+                mark_rare_branch!("a spare takes over from a disk that is out of service");
+                self.plan.record.commit_move(planned);
+            }
+        }
+    }
+
+    /// Returns those of `members` whose move makes no data less available.
+    async fn select_dispensable(&self, members: Vec<&'a Member>) -> Vec<&'a Member> {
+        let check_member = async |member: &'a Member| {
+            let set = member.role.set;
+            let peers = self.survey.list_peers(member).filter(|peer| peer.is_out_of_service());
+            let leaving = peers.chain([member]).map(|member| member.role.member).collect();
+            let is_dispensable = if member.serves_reads() {
+                self.administration.can_stop_members(set, leaving, self.nodes).await
+            } else {
+                // A disk that returns gives a published object its shards back, but a part that needs
+                // it would count as lost from the move on.
+                self.administration.are_parts_readable_without(set, leaving).await
+            };
+            is_dispensable.then_some(member)
+        };
+        join_all(members.into_iter().map(check_member)).await.into_iter().flatten().collect()
+    }
+
+    /// Returns whether no other node reaches a silent one. This node may be the one that is cut off.
+    async fn confirm_silence(&self) -> bool {
+        let call = &ProbeAbsentNodes(self.survey.silent_nodes.iter().copied().collect());
+        let is_answering = |node: &NodeId| self.nodes[node.0 as usize].error.is_none();
+        let witnesses = self.survey.map.list_nodes().filter(is_answering);
+        let reports = witnesses.map(|node| self.administration.cluster.call_node(node, call));
+        join_all(reports).await.iter().flatten().all(|report| !report.has_reply)
+    }
+
+    /// Commits at most one drain of each set whose copy has finished, and replaces unusable targets.
+    async fn advance_drains(&mut self) {
+        let mut finished = Vec::new();
+        for drain in self.plan.record.drains.clone().into_values() {
+            let Some(member) = self.survey.find_member(drain.source) else { continue };
+            if self.plan.record.is_suspended && drain.cause != MoveCause::Drain {
+                continue;
+            }
+            if self.timers.has_lasted(member, Condition::TargetUnusable, self.delay)
+                || self.plan.record.drained_nodes.contains(&drain.target.node)
+            {
+                if let Ok(planned) = self.plan.plan_move(member, drain.cause) {
+                    self.plan.record.drains.insert(drain.source, planned);
+                }
+            } else if self.is_ready_to_commit(member, &drain) {
+                finished.push(member);
+            }
+        }
+        for member in self.select_dispensable(finished).await {
+            let drain = self.plan.record.drains[&member.disk];
+            if self.is_ready_to_commit(member, &drain) {
+                mark_rare_branch!("a drain moves a member off a working disk");
+                self.plan.record.commit_move(drain);
+            }
+        }
+    }
+
+    fn is_ready_to_commit(&self, member: &Member, drain: &PlannedMove) -> bool {
+        let Role { set, .. } = member.role;
+        let copy = self.survey.spares.get(&drain.target).and_then(|spare| spare.copy);
+        // The set has one holder fewer until the target of its previous move has checked its files.
+        let is_refilling = |peer: &Member| {
+            let is_blocked = peer.status.as_ref().is_none_or(|disk| disk.repair.is_blocked);
+            peer.role.epoch > 0 && !peer.is_out_of_service() && !peer.is_refilled() && !is_blocked
+        };
+        let surveyed_epoch = self.survey.record.membership.get_set_epoch(set);
+        copy.is_some_and(|copy| copy.is_finished)
+            && self.plan.is_target_usable(member, drain.target)
+            && self.plan.rate_current_fit(member, drain.target) != Fit::Unacceptable
+            && self.plan.check_peers(member).is_ok()
+            && self.plan.record.membership.get_set_epoch(set) == surveyed_epoch
+            && !self.survey.list_peers(member).any(is_refilling)
+    }
+
+    /// Drains working disks that are unreliable or concentrated, if their sets can spare them.
+    fn add_automatic_drains(&mut self) {
+        for member in self.survey.list_members() {
+            let record = &self.plan.record;
+            let has_lasted =
+                |condition, duration| self.timers.has_lasted(member, condition, duration);
+            let cause = if has_lasted(Condition::Unreliable, self.delay + ERROR_RETENTION) {
+                MoveCause::DiskFault
+            } else if has_lasted(Condition::Concentrated, self.delay) {
+                MoveCause::Tolerance
+            } else {
+                continue;
+            };
+            // A slow node or network makes many disks look unreliable, so those go one at a time.
+            let is_blocking = |drain: &PlannedMove| {
+                drain.role.set == member.role.set
+                    || (cause == MoveCause::DiskFault && drain.cause == cause)
+            };
+            let set = member.role.set;
+            if record.is_suspended
+                || record.drains.values().any(is_blocking)
+                || record.membership.get_set_epoch(set)
+                    != self.survey.record.membership.get_set_epoch(set)
+                || !member.is_working()
+                || self.survey.count_working_peers(member) < SET_SIZE - 1
+                || self.plan.check_reserve().is_err()
+            {
+                continue;
+            }
+            let Ok(planned) = self.plan.plan_move(member, cause) else { continue };
+            if cause == MoveCause::DiskFault
+                || self.plan.rate_fit(member, planned.target) == Fit::KeepsTolerance
+            {
+                self.plan.record.drains.insert(member.disk, planned);
+            }
+        }
+    }
+}
+
+impl Administration {
+    /// Moves members while this node coordinates the deciding set. It never returns.
+    pub async fn run_mover(self: Arc<Self>) {
+        let cluster = &self.cluster;
+        let worker = cluster.workers.register_worker("mover");
+        let delay = cluster.config.repair.spare_delay;
+        let interval = (delay / 4).clamp(MIN_SURVEY_INTERVAL, MAX_SURVEY_INTERVAL);
+        let mut timers = Timers::default();
+        loop {
+            sleep(interval).await;
+            let set = cluster.get_set(DECIDING_SET);
+            if cluster.versions.has_feature(Feature::MEMBER_MOVES)
+                && worker.track_step(set.is_coordinated_locally(&worker)).await
+            {
+                worker.track_run(self.run_mover_pass(&mut timers, delay, interval)).await;
+            } else {
+                timers = Timers::default();
+                SpareGauges::default().export_gauges();
+                worker.record_success();
+            }
+        }
+    }
+
+    async fn run_mover_pass(
+        &self,
+        timers: &mut Timers,
+        delay: Duration,
+        interval: Duration,
+    ) -> Result<(), StoreError> {
+        let (survey, nodes) = &self.take_survey().await?;
+        timers.update_timers(list_conditions(survey), interval + SurveyNode::TIMEOUT);
+        let plan = Plan::new(survey);
+        let mut pass = Pass { administration: self, survey, nodes, timers, delay, plan };
+        pass.add_takeovers().await;
+        pass.advance_drains().await;
+        pass.add_automatic_drains();
+
+        let is_waiting = |member: &&Member| {
+            timers.has_lasted(member, Condition::OutOfService, delay)
+                && survey.map.resolve_role(member.disk, &pass.plan.record.membership).is_some()
+        };
+        let gauges = SpareGauges {
+            spare_count: self.count_spares(survey),
+            ready_count: pass.plan.list_free_spares().count(),
+            waiting_count: survey.list_members().filter(is_waiting).count(),
+            is_suspended: survey.record.is_suspended,
+        };
+        gauges.export_gauges();
+        if pass.plan.record == survey.record {
+            return Ok(());
+        }
+        self.commit_plan(survey, &pass.plan.record).await
+    }
+}

@@ -1,0 +1,183 @@
+//! Chooses the spare for a member. It does no I/O, so status can show what the mover would do.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+
+use barrow_placement::Fit;
+use barrow_protocol::records::{MoveRecord, PlannedMove};
+use barrow_protocol::reports::{Obstacle, SpareState};
+use barrow_set_client::compute_median;
+use barrow_types::{DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+
+use super::survey::{Member, Survey};
+
+/// One in this many spares is kept for failed disks and for sets that lack two members. A dead node
+/// could otherwise take them all.
+const RESERVE_DIVISOR: usize = 8;
+
+/// The next value of the move record. Each decision sees the earlier ones.
+pub(super) struct Plan<'a> {
+    survey: &'a Survey,
+    pub record: MoveRecord,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(survey: &'a Survey) -> Self {
+        Self { survey, record: survey.record.clone() }
+    }
+
+    /// Returns the members that are out of service, those of the sets with the fewest disks first.
+    pub fn list_outages(&self) -> Vec<&'a Member> {
+        let mut outages: Vec<_> =
+            self.survey.list_members().filter(|member| member.is_out_of_service()).collect();
+        outages.sort_by_key(|member| self.survey.count_working_peers(member));
+        outages
+    }
+
+    /// Fails if the outage of `member` may have a cause that no spare removes. Such a time does not
+    /// count toward `repair.spare_delay`.
+    pub fn check_outage(&self, member: &Member) -> Result<MoveCause, Obstacle> {
+        let silent_nodes = &self.survey.silent_nodes;
+        let is_silent = silent_nodes.contains(&member.disk.node);
+        if is_silent && silent_nodes.len() > 1 {
+            return Err(Obstacle::SeveralSilentNodes);
+        }
+        self.check_peers(member)?;
+        Ok(if is_silent { MoveCause::NodeOutage } else { MoveCause::DiskFault })
+    }
+
+    /// Fails unless the set can do without `member`, and a blank disk can catch up with it.
+    pub fn check_peers(&self, member: &Member) -> Result<(), Obstacle> {
+        match self.survey.count_working_peers(member) {
+            _ if self.survey.pending_sets.contains(&member.role.set) => Err(Obstacle::TooFewPeers),
+            ..READ_QUORUM => Err(Obstacle::TooFewPeers),
+            ..WRITE_QUORUM if member.serves_reads() => Err(Obstacle::SourceNeeded),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the automatic move of a `member` that is out of service.
+    pub fn plan_takeover(&self, member: &Member) -> Result<PlannedMove, Obstacle> {
+        let cause = self.check_outage(member)?;
+        if self.record.is_suspended {
+            return Err(Obstacle::Suspended);
+        }
+        let drain = self.record.drains.get(&member.disk);
+        // An operator's drain still keeps the source from becoming a spare.
+        let is_drained = drain.is_some_and(|drain| drain.cause == MoveCause::Drain);
+        let planned = self.plan_move(member, if is_drained { MoveCause::Drain } else { cause })?;
+        let is_urgent = planned.cause != MoveCause::NodeOutage
+            || self.survey.count_working_peers(member) < SET_SIZE - 1;
+        if !is_urgent && drain.is_none() {
+            self.check_reserve()?;
+        }
+        Ok(planned)
+    }
+
+    /// Fails if only the reserved spares are left.
+    pub fn check_reserve(&self) -> Result<(), Obstacle> {
+        let reserved_count = self.survey.spares.len() / RESERVE_DIVISOR;
+        match self.list_free_spares().count() > reserved_count {
+            true => Ok(()),
+            false => Err(Obstacle::SparesReserved),
+        }
+    }
+
+    /// Returns a move of `member` to the target of its drain if that is still usable, and otherwise
+    /// to the best free spare.
+    pub fn plan_move(&self, member: &Member, cause: MoveCause) -> Result<PlannedMove, Obstacle> {
+        let reserved = self.record.drains.get(&member.disk).map(|drain| drain.target);
+        let target = match reserved.filter(|&target| self.is_target_usable(member, target)) {
+            Some(target) => target,
+            None => self.choose_spare(member)?,
+        };
+        Ok(PlannedMove { role: member.role, source: member.disk, target, cause })
+    }
+
+    /// Returns whether `member` can still move to the `target` that its drain has reserved.
+    pub fn is_target_usable(&self, member: &Member, target: DiskId) -> bool {
+        let state = self.survey.spares.get(&target).map(|spare| spare.state);
+        matches!(state, Some(SpareState::Ready | SpareState::Receiving))
+            && !self.record.drained_nodes.contains(&target.node)
+            && self.rate_fit(member, target) != Fit::Unacceptable
+    }
+
+    /// Returns the spares that are ready, and that no move of this plan has taken.
+    pub fn list_free_spares(&self) -> impl Iterator<Item = DiskId> + Clone {
+        let ready = self.survey.spares.iter().filter(|(_, spare)| spare.state == SpareState::Ready);
+        ready.map(|(&disk, _)| disk).filter(|&disk| {
+            self.survey.map.resolve_role(disk, &self.record.membership).is_none()
+                && self.record.find_reservation(disk).is_none()
+                && !self.record.drained_nodes.contains(&disk.node)
+        })
+    }
+
+    /// Rates `disk` in place of `member`, beside the disks that its peers have or are moving to.
+    pub fn rate_fit(&self, member: &Member, disk: DiskId) -> Fit {
+        self.survey.map.rate_fit(member.role.set, &self.list_future_disks(member, disk), disk)
+    }
+
+    fn list_future_disks(&self, member: &Member, disk: DiskId) -> [DiskId; SET_SIZE] {
+        let current = self.survey.map.resolve_members(member.role.set, &self.record.membership);
+        let mut disks = current
+            .map(|source| self.record.drains.get(&source).map_or(source, |drain| drain.target));
+        disks[member.role.member] = disk;
+        disks
+    }
+
+    /// Like [`Self::rate_fit`], beside the disks that the peers have now. A drain of one of them may
+    /// still be cancelled.
+    pub fn rate_current_fit(&self, member: &Member, disk: DiskId) -> Fit {
+        let mut disks = self.survey.map.resolve_members(member.role.set, &self.record.membership);
+        disks[member.role.member] = disk;
+        self.survey.map.rate_fit(member.role.set, &disks, disk)
+    }
+
+    fn choose_spare(&self, member: &Member) -> Result<DiskId, Obstacle> {
+        let peers = self.survey.list_peers(member).filter_map(|peer| peer.status.as_ref());
+        let peers = peers.filter(|peer| peer.total_bytes > 0);
+        let used_sizes = peers.clone().map(|peer| peer.total_bytes - peer.available_bytes);
+        let used_bytes = compute_median(used_sizes).unwrap_or(0);
+        let usual_bytes = compute_median(peers.map(|peer| peer.total_bytes)).unwrap_or(0);
+        let get_size = |disk: DiskId| self.survey.spares[&disk].total_bytes;
+
+        let free_spares: Vec<_> = self.list_free_spares().collect();
+        let rate_fit = |disk| self.rate_fit(member, disk).max(self.rate_current_fit(member, disk));
+        let get_rank = |&disk: &DiskId| {
+            let disks = self.list_future_disks(member, disk);
+            let concentration = self.survey.map.measure_concentration(&disks, disk);
+            let free_count = free_spares.iter().filter(|spare| spare.node == disk.node).count();
+            (
+                rate_fit(disk),
+                // Status calls a disk small below the same share.
+                get_size(disk) < usual_bytes / 10 * 9,
+                concentration.on_node,
+                // A node that refills several disks shares its link among them.
+                self.count_refills(disk.node),
+                concentration.in_rack,
+                Reverse(free_count),
+            )
+        };
+        let large_spares = free_spares.iter().copied().filter(|&disk| get_size(disk) > used_bytes);
+        match large_spares.min_by_key(get_rank) {
+            Some(best) if rate_fit(best) != Fit::Unacceptable => Ok(best),
+            Some(_) => Err(Obstacle::SparesTooClose),
+            None if free_spares.is_empty() => Err(Obstacle::NoSpare),
+            None => Err(Obstacle::SparesTooSmall),
+        }
+    }
+
+    /// Counts the disks of `node` that are being filled, or will be once this plan is committed.
+    fn count_refills(&self, node: NodeId) -> usize {
+        let moves = self.record.membership.list_moves().filter(|entry| entry.target.node == node);
+        let surveyed_epoch = self.survey.record.membership.get_epoch();
+        let refills = moves.filter(|entry| {
+            entry.epoch > surveyed_epoch
+                || self.survey.find_member(entry.target).is_some_and(|last| !last.is_refilled())
+        });
+        let drains = self.record.drains.values().filter(|drain| drain.target.node == node);
+        refills.count() + drains.count()
+    }
+}

@@ -1,0 +1,130 @@
+//! The spares and moves in `barrow admin status`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_placement::{ClusterMap, Fit};
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove};
+use barrow_protocol::reports::{
+    Departure, DrainStatus, MoveStatus, NodeStatus, Obstacle, Takeover,
+};
+use barrow_types::version::Feature;
+use barrow_types::{Membership, Move, WRITE_QUORUM};
+use tokio::time::timeout;
+
+use super::planner::Plan;
+use super::survey::{Member, Survey};
+use crate::administration::Administration;
+
+/// A report must also work while the deciding set has no quorum.
+const REPORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Administration {
+    /// Learns of every move that was committed before the call.
+    pub(crate) async fn refresh_moves(&self) -> Result<(), StoreError> {
+        if self.cluster.versions.has_feature(Feature::MEMBER_MOVES) {
+            self.read_move_record().await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::refresh_moves`]. Returns false if the deciding set does not answer promptly.
+    pub(crate) async fn attempt_move_refresh(&self) -> bool {
+        matches!(timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await, Ok(Ok(())))
+    }
+
+    /// Also counts the configured disks of nodes that do not answer, which are no use as spares.
+    pub(super) fn count_spares(&self, survey: &Survey) -> usize {
+        let Survey { map, record, .. } = survey;
+        let configured = self.cluster.config.disk_directories.keys();
+        let mut disks = BTreeSet::from_iter(configured.chain(survey.spares.keys()));
+        disks.retain(|&&disk| {
+            (disk.node.0 as usize) < map.list_nodes().len()
+                && !record.drained_nodes.contains(&disk.node)
+                && map.resolve_role(disk, &record.membership).is_none()
+        });
+        disks.len()
+    }
+
+    /// `nodes` is indexed by node id.
+    pub(crate) fn describe_moves(&self, map: Arc<ClusterMap>, nodes: &[NodeStatus]) -> MoveStatus {
+        let known = self.cluster.get_known_move_record().unwrap_or_default();
+        let membership = Membership::clone(&self.cluster.get_membership());
+        let survey =
+            &Survey::new(map, MoveRecord { membership, ..MoveRecord::clone(&known) }, nodes);
+        let plan = Plan::new(survey);
+        let Survey { map, record, .. } = survey;
+        let is_concentrated = |member: &&Member| {
+            member.role.epoch > 0
+                && plan.rate_current_fit(member, member.disk) != Fit::KeepsTolerance
+        };
+        let concentrated = survey.list_members().filter(is_concentrated);
+        let moves = record.membership.list_moves();
+        let drained_nodes = map.list_nodes().filter(|node| record.drained_nodes.contains(node));
+        MoveStatus {
+            is_current: false,
+            is_suspended: record.is_suspended,
+            spare_delay_seconds: self.cluster.config.repair.spare_delay.as_secs(),
+            spare_count: self.count_spares(survey),
+            ready_spare_count: plan.list_free_spares().count(),
+            takeovers: list_takeovers(survey),
+            drains: record.drains.values().map(|drain| describe_drain(survey, drain)).collect(),
+            drained_nodes: drained_nodes.map(|node| map.get_node(node).name.clone()).collect(),
+            departures: moves.filter_map(|entry| describe_departure(survey, entry)).collect(),
+            concentrated_disks: concentrated.map(|member| map.get_disk_name(member.disk)).collect(),
+        }
+    }
+}
+
+fn list_takeovers(survey: &Survey) -> Vec<Takeover> {
+    let deciding_members = survey.sets[DECIDING_SET.0 as usize].iter();
+    let can_decide = deciding_members.filter(|member| member.is_working()).count() >= WRITE_QUORUM;
+    let mut plan = Plan::new(survey);
+    let mut takeovers = Vec::new();
+    for member in plan.list_outages() {
+        let planned = plan.plan_takeover(member);
+        let planned = planned.and_then(|planned| match can_decide {
+            true => Ok(planned),
+            false => Err(Obstacle::NoDecidingSet),
+        });
+        if let Ok(planned) = planned {
+            plan.record.commit_move(planned);
+        }
+        takeovers.push(Takeover {
+            disk: survey.map.get_disk_name(member.disk),
+            set: member.role.set.0,
+            target: planned.ok().map(|planned| survey.map.get_disk_name(planned.target)),
+            obstacle: planned.err(),
+        });
+    }
+    takeovers
+}
+
+fn describe_drain(survey: &Survey, drain: &PlannedMove) -> DrainStatus {
+    let spare = survey.spares.get(&drain.target);
+    let error =
+        spare.map_or(Some("its node does not answer".to_owned()), |spare| spare.error.clone());
+    DrainStatus {
+        disk: survey.map.get_disk_name(drain.source),
+        set: drain.role.set.0,
+        target: survey.map.get_disk_name(drain.target),
+        cause: drain.cause,
+        copy: spare.and_then(|spare| spare.copy).unwrap_or_default(),
+        error,
+    }
+}
+
+/// Returns `None` if the source of `entry` has had a member since.
+fn describe_departure(survey: &Survey, entry: &Move) -> Option<Departure> {
+    let latest = survey.record.membership.find_disk_move(entry.source);
+    let member = survey.sets.get(entry.set.0 as usize)?.get(entry.member)?;
+    (latest == Some(entry)).then(|| Departure {
+        disk: survey.map.get_disk_name(entry.source),
+        set: entry.set.0,
+        target: survey.map.get_disk_name(member.disk),
+        cause: entry.cause,
+        is_refilled: member.is_refilled(),
+    })
+}

@@ -1,0 +1,177 @@
+//! The worker of a disk that has no member. Its slot ends it as soon as the disk gets one.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use barrow_disk::{DiskState, Label, SpareMarker, VolumeContents};
+use barrow_protocol::records::PlannedMove;
+use barrow_protocol::reports::{SpareState, SpareStatus};
+use barrow_replica::{ClosedDisk, DiskSlot};
+use barrow_types::{Move, mark_rare_branch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::copy::DrainCopy;
+use crate::administration::Administration;
+use crate::maintained::MaintainedReplica;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle spare is written this often, so that it is not found dead only when it is needed.
+const PROBE_INTERVAL: Duration = Duration::from_mins(1);
+const STALL_TIMEOUT: Duration = Duration::from_secs(7);
+/// The longest pause between two verdicts on the set of a vacated disk.
+const MAX_RELEASE_INTERVAL: Duration = Duration::from_mins(1);
+
+struct Spare<'a> {
+    administration: &'a Administration,
+    slot: &'a DiskSlot<MaintainedReplica>,
+    probed_at: Option<Instant>,
+}
+
+impl Administration {
+    pub async fn run_spare(&self, slot: &DiskSlot<MaintainedReplica>) -> Infallible {
+        let mut spare = Spare { administration: self, slot, probed_at: None };
+        loop {
+            if let Err(ClosedDisk { state, reason, .. }) = spare.run_step().await {
+                let state = match state {
+                    DiskState::Unmounted => SpareState::Unmounted,
+                    DiskState::Foreign => SpareState::Foreign,
+                    _ => SpareState::Failed,
+                };
+                spare.publish_state(state, reason);
+                spare.probed_at = None;
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+impl Spare<'_> {
+    fn publish_state(&self, state: SpareState, error: Option<String>) {
+        self.slot.update_spare_status(|status| {
+            *status = SpareStatus { state, error, copy: None, ..status.clone() };
+        });
+    }
+
+    /// Reports the disk as failed while `operation` takes too long. Cancelling it instead would
+    /// leave one more hanging job on the disk with each attempt.
+    async fn watch_for_stall<T>(&self, operation: impl Future<Output = T>) -> T {
+        let mut operation = pin!(operation);
+        if let Ok(result) = timeout(STALL_TIMEOUT, &mut operation).await {
+            return result;
+        }
+        let reason = format!("no operation has finished for {STALL_TIMEOUT:?}");
+        self.publish_state(SpareState::Failed, Some(reason));
+        operation.await
+    }
+
+    async fn run_step(&mut self) -> Result<(), ClosedDisk> {
+        let io = self.slot.get_io();
+        let inspection = async {
+            let contents = self.slot.inspect_contents().await?;
+            Ok::<_, ClosedDisk>((
+                contents,
+                io.read_spare_marker().await?,
+                io.measure_space().await?,
+            ))
+        };
+        let (contents, marker, space) = self.watch_for_stall(inspection).await?;
+        self.slot.update_spare_status(|status| status.total_bytes = space.total_bytes);
+        if let VolumeContents::Labelled(label) = contents {
+            return self.release_when_unneeded(label).await;
+        }
+        let Some(record) = self.administration.cluster.get_known_move_record().or_else(|| {
+            // A copy is neither continued nor erased before the mover has told whether it is needed.
+            (!matches!(marker, Some(SpareMarker::Copy(..)))).then(Default::default)
+        }) else {
+            return Ok(());
+        };
+        let drain = record.find_reservation(self.slot.id).copied();
+        let expected = drain.map(|drain| SpareMarker::Copy(drain.role.set, drain.role.member));
+        match (marker, drain) {
+            (Some(_), Some(drain)) if marker == expected => self.receive_copy(drain).await,
+            (Some(_), _) => {
+                self.publish_state(SpareState::Erasing, None);
+                Ok(io.erase_marked_files().await?)
+            }
+            (None, _) => {
+                self.check_empty_disk().await?;
+                let Some((drain, marker)) = drain.zip(expected) else { return Ok(()) };
+                io.write_spare_marker(marker).await?;
+                self.receive_copy(drain).await
+            }
+        }
+    }
+
+    async fn check_empty_disk(&mut self) -> Result<(), ClosedDisk> {
+        let io = self.slot.get_io();
+        if self.watch_for_stall(io.has_uploads()).await? {
+            return Err(ClosedDisk::new(DiskState::Foreign, "it has shards, but no label"));
+        }
+        if self.probed_at.is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) {
+            self.watch_for_stall(io.probe_spare()).await?;
+            self.probed_at = Some(Instant::now());
+        }
+        self.publish_state(SpareState::Ready, None);
+        Ok(())
+    }
+
+    /// Returns once the record no longer has `drain`, or the disk fails.
+    async fn receive_copy(&self, drain: PlannedMove) -> Result<(), ClosedDisk> {
+        let cluster = &self.administration.cluster;
+        let (disk, set) = self.slot.open_for_copy(drain.role).await?;
+        self.publish_state(SpareState::Receiving, None);
+        let is_reserved = || {
+            let record = cluster.get_known_move_record().unwrap_or_default();
+            let current = record.find_reservation(self.slot.id);
+            current.is_some_and(|current| current.role == drain.role) && !set.is_retired()
+        };
+        let watch_disk = async {
+            while is_reserved() {
+                self.watch_for_stall(disk.check_volume()).await?;
+                self.slot.update_spare_status(|status| status.state = SpareState::Receiving);
+                sleep(CHECK_INTERVAL).await;
+            }
+            Ok(())
+        };
+        let copy = DrainCopy::new(self.slot, &set, &disk, drain);
+        let result = tokio::select! {
+            biased;
+            result = watch_disk => result,
+            error = copy.run_passes() => Err(error),
+        };
+        self.slot.update_spare_status(|status| status.copy = None);
+        disk.close().await;
+        Ok(result?)
+    }
+
+    /// Keeps the files of a member that has left this disk, at least until 12 others hold everything.
+    async fn release_when_unneeded(&self, label: Label) -> Result<(), ClosedDisk> {
+        let cluster = &self.administration.cluster;
+        let (set_id, member) = self.slot.read_position(&label)?;
+        let departure = cluster.get_membership().find_disk_move(self.slot.id).copied();
+        let is_own = |entry: &Move| entry.set == set_id && entry.member == member;
+        let Some(departure) = departure.filter(is_own) else {
+            let reason = format!("it has files of member {member} of set {}", set_id.0);
+            return Err(ClosedDisk::new(DiskState::Foreign, reason));
+        };
+        let Some(set) = cluster.find_set(set_id) else { return Ok(()) };
+        if set.generation != label.generation {
+            let reason = format!("it is from before the reset of set {}", set_id.0);
+            return Err(ClosedDisk::new(DiskState::Foreign, reason));
+        }
+        self.publish_state(SpareState::Vacated, None);
+        if !departure.cause.is_source_reusable() {
+            return Ok(());
+        }
+        if self.administration.is_set_healthy(&set).await {
+            mark_rare_branch!("a vacated disk is erased, and becomes a spare");
+            let disk = self.slot.get_name();
+            tracing::warn!(disk, set = set_id.0, "erasing a disk whose member has moved");
+            self.slot.get_io().release_disk(label).await?;
+        } else {
+            sleep(cluster.config.repair.spare_delay.min(MAX_RELEASE_INTERVAL)).await;
+        }
+        Ok(())
+    }
+}

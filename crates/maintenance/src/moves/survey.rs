@@ -1,0 +1,214 @@
+//! The state of all members and spares at one time, and the register that decides their moves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::DiskState;
+use barrow_placement::ClusterMap;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::SurveyNode;
+use barrow_protocol::records::{DECIDING_SET, MOVES_REGISTER, MoveRecord};
+use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareStatus};
+use barrow_set_client::CallError;
+use barrow_types::{DiskId, NodeId, Role, SetId};
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use crate::administration::Administration;
+
+/// A node that was paused for longer must not act on what it has seen before.
+const MAX_SURVEY_AGE: Duration = Duration::from_mins(1);
+
+pub(super) struct Member {
+    pub disk: DiskId,
+    pub role: Role,
+    /// `None` if the disk's node does not answer, or does not report the disk as this member.
+    pub status: Option<DiskStatus>,
+}
+
+impl Member {
+    pub fn is_working(&self) -> bool {
+        self.status.as_ref().is_some_and(DiskStatus::is_working)
+    }
+
+    /// A disk that catches up without errors needs only time, and a full one only space.
+    pub fn is_out_of_service(&self) -> bool {
+        self.status.as_ref().is_none_or(|disk| {
+            let is_catching_up = matches!(disk.state, DiskState::Blank | DiskState::CatchingUp)
+                && disk.error.is_none()
+                && !disk.is_stalled;
+            !disk.is_working() && !is_catching_up && !disk.is_full
+        })
+    }
+
+    /// Returns whether a move takes a disk from the set that its reads can still use.
+    pub fn serves_reads(&self) -> bool {
+        self.status.as_ref().is_some_and(|disk| {
+            (disk.state == DiskState::Serving || disk.serves_only_reads) && !disk.is_stalled
+        })
+    }
+
+    /// Returns whether the disk works, has checked its files and lacks no object.
+    pub fn is_refilled(&self) -> bool {
+        self.status.as_ref().is_some_and(|disk| {
+            let is_checked = !disk.is_unchecked && !disk.is_behind;
+            disk.is_working() && is_checked && disk.repair.pending_objects == 0
+        })
+    }
+}
+
+pub(super) struct Survey {
+    pub map: Arc<ClusterMap>,
+    pub record: MoveRecord,
+    /// By set, and then by member.
+    pub sets: Vec<Vec<Member>>,
+    /// The disks without a member on the nodes that answer.
+    pub spares: BTreeMap<DiskId, SpareStatus>,
+    /// The nodes that have members and do not answer.
+    pub silent_nodes: BTreeSet<NodeId>,
+    /// The sets whose reset has not finished. It works on the disks that they had when it began.
+    pub pending_sets: BTreeSet<SetId>,
+    created_at: Instant,
+}
+
+impl Survey {
+    /// `nodes` is indexed by node id.
+    pub fn new(map: Arc<ClusterMap>, record: MoveRecord, nodes: &[NodeStatus]) -> Self {
+        let membership = &record.membership;
+        let list_members = |set: SetId| {
+            let disks = map.resolve_members(set, membership).into_iter().enumerate();
+            let describe_member = |(member, disk): (usize, DiskId)| {
+                let epoch = membership.find_member_move(set, member).map_or(0, |last| last.epoch);
+                let node = nodes.get(disk.node.0 as usize).filter(|node| node.error.is_none());
+                let status = node.and_then(|node| node.find_disk(&map.get_disk_name(disk), set));
+                Member { disk, role: Role { set, member, epoch }, status: status.cloned() }
+            };
+            Vec::from_iter(disks.map(describe_member))
+        };
+        let sets: Vec<_> = map.list_sets().map(list_members).collect();
+        let is_silent =
+            |node: &NodeId| nodes.get(node.0 as usize).is_none_or(|node| node.error.is_some());
+        let member_nodes = sets.iter().flatten().map(|member| member.disk.node);
+        let silent_nodes = member_nodes.filter(is_silent).collect();
+        // A node that has missed a move reports its target as a spare.
+        let find_spare = |spare: &SpareStatus| {
+            let disk = map.find_disk(&spare.id)?;
+            map.resolve_role(disk, membership).is_none().then(|| (disk, spare.clone()))
+        };
+        let spares = nodes.iter().flat_map(|node| &node.spares).filter_map(find_spare).collect();
+        Self {
+            map,
+            record,
+            sets,
+            spares,
+            silent_nodes,
+            pending_sets: BTreeSet::new(),
+            created_at: Instant::now(),
+        }
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = &Member> {
+        self.sets.iter().flatten()
+    }
+
+    /// Returns the other 11 members of the set of `member`.
+    pub fn list_peers(&self, member: &Member) -> impl Iterator<Item = &Member> + Clone {
+        let Role { set, member: index, .. } = member.role;
+        self.sets[set.0 as usize].iter().filter(move |peer| peer.role.member != index)
+    }
+
+    pub fn count_working_peers(&self, member: &Member) -> usize {
+        self.list_peers(member).filter(|peer| peer.is_working()).count()
+    }
+
+    pub fn find_member(&self, disk: DiskId) -> Option<&Member> {
+        let role = self.map.resolve_role(disk, &self.record.membership)?;
+        self.sets.get(role.set.0 as usize)?.get(role.member)
+    }
+}
+
+impl Administration {
+    /// Returns a value that 9 disks have accepted, and adopts it.
+    pub(super) async fn read_move_record(&self) -> Result<MoveRecord, StoreError> {
+        // After a reset of the deciding set, only the nodes' labels have the earlier moves.
+        let known = self.cluster.get_membership();
+        let set = self.cluster.get_set(DECIDING_SET);
+        let mut record: MoveRecord = set.read_durable_register(MOVES_REGISTER).await?;
+        if record.membership.merge_membership(&known) {
+            record = self.change_move_record(|_| ()).await?;
+        }
+        self.cluster.adopt_move_record(&record);
+        Ok(record)
+    }
+
+    /// Applies `change` in one swap, adopts the result and returns it.
+    pub(super) async fn change_move_record(
+        &self,
+        change: impl Fn(&mut MoveRecord) + Send + Sync,
+    ) -> Result<MoveRecord, StoreError> {
+        let known = self.cluster.get_membership();
+        let change_record = |record: &mut MoveRecord| {
+            record.membership.merge_membership(&known);
+            change(record);
+            Ok(record.clone())
+        };
+        let set = self.cluster.get_set(DECIDING_SET);
+        let record = set.change_register(MOVES_REGISTER, change_record).await?;
+        self.cluster.adopt_move_record(&record);
+        Ok(record)
+    }
+
+    /// Stores `plan`, unless the record has changed since `survey`. Every limit that the planner has
+    /// checked therefore holds for the committed members.
+    pub(super) async fn commit_plan(
+        &self,
+        survey: &Survey,
+        plan: &MoveRecord,
+    ) -> Result<(), StoreError> {
+        let previous_epoch = survey.record.membership.get_epoch();
+        let new_moves =
+            || plan.membership.list_moves().filter(|entry| entry.epoch > previous_epoch);
+        let replace_record = |record: &mut MoveRecord| {
+            if *record == survey.record && survey.created_at.elapsed() < MAX_SURVEY_AGE {
+                record.clone_from(plan);
+            }
+        };
+        if self.change_move_record(replace_record).await? != *plan {
+            return Err(StoreError::Contended);
+        }
+        for entry in new_moves() {
+            let source = survey.map.get_disk_name(entry.source);
+            let target = survey.map.get_disk_name(entry.target);
+            tracing::warn!(set = entry.set.0, source, target, ?entry.cause, "a member has moved");
+            metrics::counter!("barrow_member_moves_total").increment(1);
+        }
+        self.survey_nodes(&survey.map, plan).await;
+        Ok(())
+    }
+
+    /// Gives every node the current move record, and returns what they report. Also returns their
+    /// statuses, by node id.
+    pub(super) async fn take_survey(&self) -> Result<(Survey, Vec<NodeStatus>), StoreError> {
+        let record = self.read_move_record().await?;
+        // This follows the read, so that the map has every disk and set that the record names.
+        self.cluster.refresh_map_from(&self.cluster.get_set(DECIDING_SET)).await?;
+        let map = self.cluster.get_map();
+        let nodes = self.survey_nodes(&map, &record).await;
+        let mut survey = Survey::new(map, record, &nodes);
+        let retirements = self.cluster.get_retirements();
+        survey.pending_sets =
+            survey.map.list_sets().filter(|&set| retirements.is_pending(set)).collect();
+        Ok((survey, nodes))
+    }
+
+    async fn survey_nodes(&self, map: &ClusterMap, record: &MoveRecord) -> Vec<NodeStatus> {
+        let call = &SurveyNode(record.clone());
+        let survey_node = |node| async move {
+            let reply = self.cluster.call_node(node, call).await;
+            let status = reply.and_then(|report| report.decode_report().map_err(CallError::from));
+            self.complete_node_status(node, status)
+        };
+        join_all(map.list_nodes().map(survey_node)).await
+    }
+}

@@ -1,0 +1,58 @@
+//! How many disks of a set fail with one node or rack.
+
+use barrow_types::{DiskId, SET_SIZE, SetId, WRITE_QUORUM};
+
+use crate::map::ClusterMap;
+
+/// A set accepts writes without this many disks.
+const WRITABLE_LOSS_COUNT: usize = SET_SIZE - WRITE_QUORUM;
+
+/// A number of one set's disks on one node, and in one rack. Nodes without a rack count as one rack,
+/// because they may be in one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Concentration {
+    pub on_node: usize,
+    pub in_rack: usize,
+}
+
+/// How a disk affects the tolerance of its set. A better fit compares less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fit {
+    /// The loss of its node or rack costs the set no more disks than in the map.
+    KeepsTolerance,
+    /// It costs more, but the set then still accepts writes.
+    ReducesTolerance,
+    Unacceptable,
+}
+
+impl ClusterMap {
+    /// Counts those of `disks` that share the node or the rack of `disk`.
+    pub fn measure_concentration(&self, disks: &[DiskId], disk: DiskId) -> Concentration {
+        let get_rack = |disk: &DiskId| &self.get_node(disk.node).rack;
+        Concentration {
+            on_node: disks.iter().filter(|other| other.node == disk.node).count(),
+            in_rack: disks.iter().filter(|other| get_rack(other) == get_rack(&disk)).count(),
+        }
+    }
+
+    /// Returns the most of `disks` that any node has, and the most that any rack has.
+    pub fn find_max_concentration(&self, disks: &[DiskId]) -> Concentration {
+        let concentrations = disks.iter().map(|&disk| self.measure_concentration(disks, disk));
+        concentrations.fold(Concentration::default(), |max, next| Concentration {
+            on_node: max.on_node.max(next.on_node),
+            in_rack: max.in_rack.max(next.in_rack),
+        })
+    }
+
+    /// Rates `disk` as one of the `disks` of `set`.
+    pub fn rate_fit(&self, set: SetId, disks: &[DiskId], disk: DiskId) -> Fit {
+        let planned = self.find_max_concentration(self.get_members(set));
+        let actual = self.measure_concentration(disks, disk);
+        let rate_count = |actual_count, planned_count| match actual_count {
+            count if count <= planned_count => Fit::KeepsTolerance,
+            ..=WRITABLE_LOSS_COUNT => Fit::ReducesTolerance,
+            _ => Fit::Unacceptable,
+        };
+        rate_count(actual.on_node, planned.on_node).max(rate_count(actual.in_rack, planned.in_rack))
+    }
+}

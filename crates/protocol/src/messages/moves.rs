@@ -1,0 +1,45 @@
+//! The calls with which members move to other disks. They need cluster version 5.
+
+use std::time::Duration;
+
+use barrow_disk::DiskResult;
+use barrow_types::{Membership, UploadRef};
+use serde::{Deserialize, Serialize};
+
+use super::salvage::OldDisk;
+use crate::envelope::NodeCall;
+use crate::records::MoveRecord;
+use crate::reports::{JsonReport, NodeStatus};
+
+/// Gives the node these moves, and returns all that it knows.
+#[derive(Serialize, Deserialize)]
+pub struct ExchangeMembership(pub Membership);
+
+impl NodeCall for ExchangeMembership {
+    const METHOD: &str = "moves.exchange_membership";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    type Reply = Membership;
+}
+
+/// Gives the node a durable value of the move record, and returns its status. It does no I/O.
+#[derive(Serialize, Deserialize)]
+pub struct SurveyNode(pub MoveRecord);
+
+impl NodeCall for SurveyNode {
+    const METHOD: &str = "moves.survey_node";
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    type Reply = JsonReport<NodeStatus>;
+}
+
+/// Lists the uploads with files on `disk` whose register id starts with `first_byte`.
+#[derive(Serialize, Deserialize)]
+pub struct ListOldUploads {
+    pub disk: OldDisk,
+    pub first_byte: u8,
+}
+
+impl NodeCall for ListOldUploads {
+    const METHOD: &str = "moves.list_uploads";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Reply = DiskResult<Vec<UploadRef>>;
+}

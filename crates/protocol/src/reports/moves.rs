@@ -1,0 +1,133 @@
+//! The reports on spares, and on the moves of members to them.
+
+use barrow_types::MoveCause;
+use serde::{Deserialize, Serialize};
+
+/// A configured disk that has no member.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SpareStatus {
+    pub id: String,
+    /// The disk's directory on its node.
+    pub path: Option<String>,
+    pub state: SpareState,
+    /// Why the disk is failed, unmounted or foreign, or why its copy does not advance.
+    pub error: Option<String>,
+    pub total_bytes: u64,
+    /// Present in the state `receiving`.
+    pub copy: Option<CopyProgress>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SpareState {
+    /// Its node has yet to examine it.
+    #[default]
+    Opening,
+    /// It is empty and works, so it can take a member.
+    Ready,
+    /// It copies the shards of a disk that is being drained.
+    Receiving,
+    /// It still has the files of a member that has moved to another disk.
+    Vacated,
+    /// Its node deletes files that no set needs.
+    Erasing,
+    Unmounted,
+    /// It has other data, which its node leaves untouched.
+    Foreign,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CopyProgress {
+    /// The shard bytes that the target has copied since its node began or resumed the copy.
+    pub copied_bytes: u64,
+    /// An estimate for the first pass over the source's files, from 0 to 1.
+    pub completed_fraction: f64,
+    /// The time that the current pass still needs. `None` until it has a rate.
+    pub remaining_seconds: Option<u64>,
+    /// Whether the target lacks only what the source has stored during the last pass, and further
+    /// passes would not reduce that.
+    pub is_finished: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MoveStatus {
+    /// Whether set 0 has answered. Otherwise the drains and the suspension may be outdated.
+    pub is_current: bool,
+    /// Whether an operator has suspended the automatic moves.
+    pub is_suspended: bool,
+    pub spare_delay_seconds: u64,
+    /// The configured disks without a member, in any state, apart from those of drained nodes.
+    pub spare_count: usize,
+    /// Those that can take a member now.
+    pub ready_spare_count: usize,
+    /// One for each member that is out of service.
+    pub takeovers: Vec<Takeover>,
+    pub drains: Vec<DrainStatus>,
+    pub drained_nodes: Vec<String>,
+    /// One for each disk that has lost its member and has got no other, the latest first.
+    pub departures: Vec<Departure>,
+    /// The moved members with whose node or rack their set now loses more disks than planned.
+    pub concentrated_disks: Vec<String>,
+}
+
+/// What will happen if the member on `disk` stays out of service for `repair.spare_delay`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Takeover {
+    pub disk: String,
+    pub set: u32,
+    /// The spare that would take over now.
+    pub target: Option<String>,
+    /// Why none would.
+    pub obstacle: Option<Obstacle>,
+}
+
+/// Why a member cannot move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    #[error("the automatic moves are suspended")]
+    Suspended,
+    #[error("several nodes do not answer, which may be the outage of a rack or a partition")]
+    SeveralSilentNodes,
+    #[error("fewer than 8 other disks of its set work, so a spare could not catch up")]
+    TooFewPeers,
+    #[error("it still serves reads, and fewer than 9 other disks of its set work")]
+    SourceNeeded,
+    #[error("set 0, which decides all moves, does not accept writes")]
+    NoDecidingSet,
+    #[error("no spare is ready")]
+    NoSpare,
+    #[error("every ready spare is too small for its data")]
+    SparesTooSmall,
+    #[error("with any ready spare, the loss of one node or rack would stop its set's writes")]
+    SparesTooClose,
+    #[error("the last spares are kept for failed disks, and for sets that lack two members")]
+    SparesReserved,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainStatus {
+    pub disk: String,
+    pub set: u32,
+    pub target: String,
+    pub cause: MoveCause,
+    pub copy: CopyProgress,
+    /// Why the copy does not advance.
+    pub error: Option<String>,
+}
+
+/// A committed move, as seen from the disk that it has left.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Departure {
+    pub disk: String,
+    pub set: u32,
+    /// The disk that has the member now.
+    pub target: String,
+    pub cause: MoveCause,
+    /// Whether `target` works, has checked its files and lacks no object.
+    pub is_refilled: bool,
+}

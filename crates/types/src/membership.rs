@@ -1,0 +1,176 @@
+//! Which members have moved away from the disks that the cluster map gives them.
+//!
+//! A *member* is one of the 12 positions of a set. A *move* gives it to another disk, which starts
+//! without state, like a disk that was replaced in its bay. `docs/moves.md` has the protocol.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, MemberIndex, SetId};
+
+/// Numbers the moves of a cluster from 1. The epoch of a member or of a set is the number of its
+/// latest move, or 0 if it has had none.
+pub type MoveEpoch = u32;
+
+/// The member that a disk is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Role {
+    pub set: SetId,
+    pub member: MemberIndex,
+    /// The move that gave the member to this disk.
+    pub epoch: MoveEpoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MoveCause {
+    /// The disk was out of service, slow or failing, while its node answered.
+    DiskFault,
+    /// The disk's node did not answer.
+    NodeOutage,
+    /// An operator has drained the disk.
+    Drain,
+    /// Another disk gives the set a better tolerance for the loss of a node or rack.
+    Tolerance,
+}
+
+impl MoveCause {
+    /// Returns whether the source becomes a spare by itself. After any other cause, it does so only
+    /// once an operator has replaced or emptied it.
+    pub fn is_source_reusable(self) -> bool {
+        matches!(self, Self::NodeOutage | Self::Tolerance)
+    }
+}
+
+/// Later moves compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Move {
+    pub epoch: MoveEpoch,
+    pub set: SetId,
+    pub member: MemberIndex,
+    pub source: DiskId,
+    pub target: DiskId,
+    pub cause: MoveCause,
+}
+
+impl Move {
+    /// Returns the role that this move gives its target.
+    pub fn get_role(&self) -> Role {
+        Role { set: self.set, member: self.member, epoch: self.epoch }
+    }
+}
+
+/// The committed moves that still matter: the latest of each member, and the latest off each disk.
+///
+/// Two values merge to their union, so nodes may copy them from each other in any order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership(BTreeSet<Move>);
+
+impl Membership {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the latest move first.
+    pub fn list_moves(&self) -> impl Iterator<Item = &Move> {
+        self.0.iter().rev()
+    }
+
+    /// Returns the number of the cluster's latest move.
+    pub fn get_epoch(&self) -> MoveEpoch {
+        self.0.last().map_or(0, |latest| latest.epoch)
+    }
+
+    pub fn get_set_epoch(&self, set: SetId) -> MoveEpoch {
+        self.list_moves().find(|entry| entry.set == set).map_or(0, |latest| latest.epoch)
+    }
+
+    pub fn find_member_move(&self, set: SetId, member: MemberIndex) -> Option<&Move> {
+        self.list_moves().find(|entry| entry.set == set && entry.member == member)
+    }
+
+    /// Returns the latest move to or from `disk`.
+    pub fn find_disk_move(&self, disk: DiskId) -> Option<&Move> {
+        self.list_moves().find(|entry| entry.source == disk || entry.target == disk)
+    }
+
+    /// Returns the disks that have had the member and no other since, the latest first. They may
+    /// still have its shards.
+    pub fn list_former_disks(&self, set: SetId, member: MemberIndex) -> Vec<DiskId> {
+        let moves = self.list_moves().filter(|entry| entry.set == set && entry.member == member);
+        let departures = moves.filter(|&entry| self.find_disk_move(entry.source) == Some(entry));
+        departures.map(|entry| entry.source).collect()
+    }
+
+    /// Adds a move with the next epoch. Only the register that decides moves may do so.
+    pub fn add_move(&mut self, role: Role, source: DiskId, target: DiskId, cause: MoveCause) {
+        let Role { set, member, .. } = role;
+        self.0.insert(Move { epoch: self.get_epoch() + 1, set, member, source, target, cause });
+        self.remove_obsolete_moves();
+    }
+
+    /// Adds the moves of `other`, and returns whether that has changed anything.
+    pub fn merge_membership(&mut self, other: &Self) -> bool {
+        if other.0.is_subset(&self.0) {
+            return false;
+        }
+        let previous = self.clone();
+        self.0.extend(&other.0);
+        self.remove_obsolete_moves();
+        *self != previous
+    }
+
+    fn remove_obsolete_moves(&mut self) {
+        let mut members = BTreeSet::new();
+        let mut sources = BTreeSet::new();
+        let relevant = self.list_moves().filter(|entry| {
+            let is_latest_of_member = members.insert((entry.set, entry.member));
+            let is_latest_off_source = sources.insert(entry.source);
+            is_latest_of_member || is_latest_off_source
+        });
+        self.0 = relevant.copied().collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+
+    /// Returns the membership after each move of one member along the nodes of `path`.
+    fn move_along(path: &[u32]) -> Vec<Membership> {
+        let role = Role { set: SetId(0), member: 3, epoch: 0 };
+        let mut membership = Membership::default();
+        let apply_move = |pair: &[u32]| {
+            let [source, target] = [pair[0], pair[1]].map(create_disk);
+            membership.add_move(role, source, target, MoveCause::NodeOutage);
+            membership.clone()
+        };
+        path.windows(2).map(apply_move).collect()
+    }
+
+    fn create_disk(node: u32) -> DiskId {
+        DiskId { node: NodeId(node), index: 0 }
+    }
+
+    #[test]
+    fn size_does_not_grow_while_a_member_moves_between_the_same_disks() {
+        let latest = move_along(&[0, 1, 0, 1, 0, 1, 2]).pop().unwrap();
+        assert_eq!(latest.list_moves().count(), 2);
+        assert_eq!(latest.get_set_epoch(SetId(0)), 6);
+        assert_eq!(latest.list_former_disks(SetId(0), 3), [1, 0].map(create_disk));
+    }
+
+    #[test]
+    fn merge_of_two_states_gives_the_later_one_in_either_order() {
+        let history = move_along(&[0, 1, 0, 2, 1, 0, 1]);
+        for (first_index, first) in history.iter().enumerate() {
+            for (second_index, second) in history.iter().enumerate() {
+                let mut merged = first.clone();
+                assert_eq!(merged.merge_membership(second), second_index > first_index);
+                assert_eq!(merged, history[first_index.max(second_index)]);
+            }
+        }
+    }
+}

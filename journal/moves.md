@@ -1,0 +1,96 @@
+# Moving members to other disks
+
+## The problem
+
+A dead disk left its set with 11 holders until someone exchanged it in its bay, and a dead node left every one of its sets so.
+A disk could not be retired without a rebuild from 8 others, and a node not at all. The map fixed each member to one path, and
+every label, address and slot repeated that. [docs/moves.md](../docs/moves.md) describes the result; this file has the reasons.
+
+Objects stay on their sets. Several members per disk would repair faster, but more sets lose more to a correlated failure.
+
+## Who decides
+
+| Option | Outcome |
+|---|---|
+| Each set decides its own moves | Rejected. Two sets can take one spare, and the set that needs a move most is the one with the fewest voters |
+| A cluster record, copied to every set | Rejected. A copy waits for every set, and a node must know the moves before it can find any set's copy |
+| Inside the retirements, which labels and peers already spread | Rejected. Every move would look like a reset to the code that watches them |
+| One register on set 0, spread by labels and gossip | Chosen |
+
+The moves form a set that only grows, so any two views merge and gossip needs no order. A move is pruned once neither its member nor
+its disks depend on it. A plan is a compare-and-swap of the whole record. The limits per node and rack therefore hold for what is
+committed, and a cancellation cannot race with a commit.
+
+## Fencing the old disk
+
+The old disk may run on, with gateways that still count it.
+
+| Option | Outcome |
+|---|---|
+| A node refuses callers whose moves differ from its own | Rejected. After each move, requests fail on every pair of nodes that hear of it at different times, also in sets without a move |
+| The disk's id in the start number | Rejected. Ids have no order, and a member can return to an earlier disk |
+| The epoch in the high bits of the 64-bit start number | Rejected. The nonce has 32 bits, and the rest is too small for both a counter of starts and a cluster's moves |
+| A 128-bit start number, with the epoch above the old 64 bits | Chosen. Postcard's varints make epoch 0 the same bytes as before, so no format changed |
+
+The first design fenced only `Tally`, and left inventories, listings and revocation reads to the rule that an old disk is one of 4
+tolerated losses. That is wrong over time: after 8 moves, 8 old disks are a read quorum for a node that has slept through them.
+So each address has the set's epoch, and a disk that has stored a later start refuses it. Any 8 disks include one that
+has stored the start, by the same intersection that protects a write.
+
+A disk that refuses old callers must be able to tell them the moves, also when all else is gone (P4). So it writes the move into its
+label before it stores the start.
+
+One surprise: a frozen database keeps its start numbers in a file name, and 12 of 128 bits exceed 255 bytes in hex. Those with epochs use Base64.
+
+### Model check
+
+`crates/consensus/tests/model/moves.rs` runs the production `StartVector` and `Tally` for one write on 12 members in groups of 4, 4, 3 and 1.
+Old disks may answer, restart and catch up at every step.
+
+| Scenario | States | Removed safeguard | Violation |
+|---|---|---|---|
+| 4 members move | 749 | No epoch in the start; the old disk adopts its successor's start | A write on fewer than 9 current disks |
+| 8 members move | 14,167 | No check of the caller's epoch | A stale read from 8 old disks |
+| 4 members move twice | 14,366 | The start is stored before the label | 8 survivors cannot serve |
+| A move and 2 rollbacks | 10.8 million, in 54 s | The old disk adopts its successor's start | As in the first row. CI runs 1 rollback |
+
+The model has no shards, planner or move record. The simulation covers those.
+
+## When a spare takes over
+
+A move turns a temporary outage into a loss of state, so every rule errs toward waiting.
+
+- **Two silent nodes block all moves off silent nodes.** A rule by racks would need rack names, which are optional, and would miss partitions.
+- **Silence is confirmed by every other node,** because the mover may be the one with the bad link.
+- **A dead disk keeps its member while a part of an open upload needs it.** Published objects get their shards back from a vacated disk that
+  returns. Parts do not, because the decision of which attempt has won counts only current members. So the move would make the part provably lost.
+- **Only a disk that left because of its node is erased without an operator.** A disk that failed and recovered would otherwise become a spare and fail again.
+- **A spare's files are erased only beside a marker.** A disk that has lost its label, and is mounted at a spare's path, is left alone.
+
+Spares are not in the cluster map. They are the disk indexes after a node's mapped disks, so an existing cluster gets them with a restart, and
+the map's format and digest are unchanged.
+
+## Drains
+
+The target copies shard files while it has no label, and then opens as a blank disk that reuses them. Keeping the source's incarnation would
+save one change of each object's record. It would also need proof that the copy is complete, while the source goes on writing. The blank disk needs no new rule.
+
+## Tests
+
+- 13 cluster tests in `spares`, 6 scheduled simulations, and a final phase of the random seeds in which disks and nodes die under faults and drains.
+- `choose_survivors` in the simulation asserted that a set is spread evenly over its nodes, which a move can end. It now takes the first 8 disks
+  after sorting by the chosen nodes, which is the same choice for an even spread.
+- Two older scheduled tests depend on their seeds, and failed when the mover changed the schedule. Neither was edited.
+  `concurrent_deletions_of_different_versions_do_not_outdate_each_other` fails for 1 of 12 seeds with the mover, and 3 of 12 without it.
+  `status_shows_a_holder_that_was_rolled_back_during_the_publication` needs an event that 2 of 180 seeds have, both with and without it.
+- Two faults looked a member's drive up again when they ended, and would have left the old drive impaired for good. They keep the drive now.
+
+## Left to do
+
+- Growth by single nodes: new disks join as spares, members move to them, and the freed disks form a new set. The planner rates fits already, but
+  a set's first disks must come from a record and not from an expansion's nodes.
+- Removing a drained node from the configuration. Node ids are indexes, so it needs a placeholder.
+- The target decodes all missing shards itself, and so reads 8 bytes for each that it writes, over one link.
+- Moves need 9 disks of set 0. If it has exactly 8, only a replacement in the bay helps.
+- `at-risk` and `delete-lost` do not ask vacated disks. They may call an object lost that a silent vacated disk would restore.
+- A starting node that reaches no peer adopts the moves in its labels. A label from a generation that the cluster has since forgotten could then spread outdated ones.

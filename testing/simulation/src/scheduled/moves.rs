@@ -1,0 +1,187 @@
+//! Members that move while their old disks keep running, and moves that must wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
+use barrow_protocol::messages::{ClaimShard, Propose, ReadRevocations, SurveyNode, WriteShard};
+use barrow_protocol::reports::Health;
+use barrow_types::{MemberSet, NodeId};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{ONE_SET, drop_calls, run_test};
+use crate::checks::convergence::check_convergence;
+use crate::operations::upload::resumption::abandon_upload;
+use crate::operations::upload::{list_parts, upload_master};
+use crate::wait::wait_until;
+use crate::workload::Workload;
+use crate::world::{Disruption, Disruptions, Snapshot, World};
+
+const SPARE_DELAY: Duration = Duration::from_secs(10);
+/// Far more than a takeover needs.
+const OUTAGE_DURATION: Duration = Duration::from_mins(3);
+
+async fn wait_until_healthy(workload: &Workload<'_>) -> Result<()> {
+    wait_until("the cluster is healthy", async || {
+        let health = workload.get_status().await?.health;
+        Ok((health == Health::Healthy).then_some(()).context("it is not"))
+    })
+    .await
+}
+
+async fn wait_for_moves(world: &World, epoch: u32) -> Result<()> {
+    wait_until("the members have moved, and serve", async || {
+        let is_serving = world.sets[0].disks.iter().all(|&disk| world.is_serving(disk));
+        let has_moved = world.get_membership().get_epoch() >= epoch && is_serving;
+        Ok(has_moved.then_some(()).context("they do not"))
+    })
+    .await
+}
+
+/// Five old disks and three that have missed a write would be a read quorum without that write.
+#[test]
+fn node_that_has_missed_five_moves_accepts_no_revoked_key() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        // The nodes from this one on get only reads of the revoked keys, so they learn of no move.
+        let first_isolated = Arc::new(Mutex::new(NodeId(12)));
+        let limit = first_isolated.clone();
+        world.network.rules.add_rule(move |message| {
+            let is_isolated = message.sender.max(message.receiver) >= *limit.lock();
+            let is_read = message.get_envelope().method == ReadRevocations::METHOD;
+            let is_lost = is_isolated && message.sender != message.receiver && !is_read;
+            is_lost.then_some(Disruptions { request: Disruption::Loss, ..Default::default() })
+        });
+        for epoch in 1..=5 {
+            *first_isolated.lock() = NodeId(12 - epoch);
+            wait_for_moves(world, epoch).await?;
+        }
+        let gateway = world.get_endpoint(NodeId(11)).node.gateway.clone();
+        let outdated = MemberSet::from_iter(4..7);
+        drop_calls(world, move |_, call| {
+            call.method == Propose::METHOD
+                && call.address.is_some_and(|address| outdated.contains(address.member))
+        });
+        world.network.rules.add_rule(move |message| {
+            let is_merging = (4..7).contains(&message.sender.0)
+                && message.get_envelope().method.starts_with("catch_up");
+            let is_lost = is_merging || (message.sender == NodeId(11) && message.receiver.0 < 4);
+            is_lost.then_some(Disruptions { request: Disruption::Loss, ..Default::default() })
+        });
+        let current_gateway = world.get_endpoint(NodeId(0)).node.gateway.clone();
+        current_gateway.revoke_key("leaked", "admin").await?;
+        let refresh = gateway.refresh_revocations(None).await;
+        ensure!(refresh.is_err() || gateway.check_known_revocations("leaked").is_err());
+        Ok(())
+    })
+}
+
+#[test]
+fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
+    run_test(2, ONE_SET, async |workload| {
+        let world = workload.world;
+        world.enable_spares(Duration::from_mins(1));
+        wait_until_healthy(workload).await?;
+        // It has the node of the mover.
+        let (rack, others) = world.nodes.split_at(3);
+        let links = rack.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        world.network.faults.lock().cut_links.extend(links);
+        sleep(OUTAGE_DURATION).await;
+        world.network.faults.lock().cut_links.clear();
+        wait_until_healthy(workload).await?;
+        ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
+        Ok(())
+    })
+}
+
+#[test]
+fn node_that_only_the_mover_cannot_reach_keeps_its_member() -> Result<()> {
+    run_test(3, ONE_SET, async |workload| {
+        let world = workload.world;
+        world.enable_spares(SPARE_DELAY);
+        world.network.rules.add_rule(|message| {
+            let is_survey = message.get_envelope().method == SurveyNode::METHOD;
+            let loss = Disruptions { request: Disruption::Loss, ..Default::default() };
+            (is_survey && message.receiver == NodeId(7)).then_some(loss)
+        });
+        sleep(OUTAGE_DURATION).await;
+        ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
+        Ok(())
+    })
+}
+
+/// The part would count as lost once two of its 9 disks had been replaced by blank ones.
+#[test]
+fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
+    run_test(4, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0]);
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        let rule = drop_calls(world, |_, call| {
+            [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
+                && call.address.is_some_and(|address| address.member >= 9)
+        });
+        let id = abandon_upload(workload, key).await?.context("the upload failed")?;
+        let parts = list_parts(workload, key, id).await.result?;
+        ensure!(!parts.is_empty(), "the upload has no part");
+        let set_failure = |is_dead| {
+            let drives = world.sets[0].drives[7..9].iter();
+            drives.for_each(|drive| drive.change_faults(|faults| faults.is_dead = is_dead));
+        };
+        set_failure(true);
+        sleep(SPARE_DELAY / 2).await;
+        world.network.rules.remove_rule(rule);
+        sleep(OUTAGE_DURATION).await;
+        ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
+        set_failure(false);
+        wait_until_healthy(workload).await?;
+        ensure!(list_parts(workload, key, id).await.result?.len() == parts.len());
+        Ok(())
+    })
+}
+
+#[test]
+fn disk_that_keeps_failing_some_operations_is_drained() -> Result<()> {
+    run_test(5, ONE_SET, async |workload| {
+        let world = workload.world;
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        upload_master(workload, &workload.keys[0]).await?;
+        let source = world.sets[0].disks[6];
+        world.drives[&source].change_faults(|faults| faults.error_rate = 0.02);
+        wait_for_moves(world, 1).await?;
+        ensure!(world.sets[0].disks[6] != source && world.get_membership().get_epoch() == 1);
+        check_convergence(workload).await.map(drop)
+    })
+}
+
+/// Only the labels of the other sets and the nodes' memory have the moves after that.
+#[test]
+fn reset_of_the_deciding_set_keeps_the_moves() -> Result<()> {
+    run_test(6, &[(12, 2)], async |workload| {
+        let world = workload.world;
+        world.enable_spares(SPARE_DELAY);
+        let destroy_drives = |member: usize| {
+            let drives = world.sets.iter().map(|set| &set.drives[member]);
+            drives.for_each(|drive| drive.change_faults(|faults| faults.is_dead = true));
+        };
+        destroy_drives(3);
+        wait_for_moves(world, 2).await?;
+        wait_until_healthy(workload).await?;
+
+        world.sets[0].drives[..6].iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
+        world.nodes.iter().for_each(|&node| world.restart_node(node));
+        wait_until("the set is reset", async || {
+            let administration = world.get_endpoint(world.nodes[0]).node.administration.clone();
+            Ok(administration.reset_sets(&[world.sets[0].id].into(), &[]).await.map_err(Into::into))
+        })
+        .await?;
+        destroy_drives(4);
+        wait_for_moves(world, 4).await?;
+        wait_until_healthy(workload).await
+    })
+}
