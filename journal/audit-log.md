@@ -71,3 +71,17 @@ reads, so only downloads of over 1 MiB have one at their start.
 
 A reload compares the old keys with the new ones. A file can also change while its node is stopped, and the node stores nothing
 to compare with, so a start lists every key. A fingerprint shows a changed secret. It is keyed with the cluster secret, because the log has more readers than the secrets.
+
+## The flags of ffmpeg
+
+The pipeline page's flags were tried with ffmpeg 5.1 and a film of 96 frames, read at 0.3 times its speed:
+
+| Fault | Flags | Exit status | Frames |
+|---|---|---|---|
+| The node is killed, and restarted 8 s later | None | 0 | 30 |
+| The same | `-xerror` | 1 | |
+| The same | `-reconnect 1`, or all of the page's | 0 | 96 |
+| The key expires | All but `-xerror` | 0 | 45 |
+| The same | All | 1 | |
+
+Of the LUKS commands, `luksFormat`, `luksUUID` and a test of the key file ran on an image. Opening the device and `crypttab` were not tried.

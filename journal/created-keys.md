@@ -16,6 +16,13 @@ Only the chosen option of each table was built. The others were rejected by reas
 | A second register that every request reads | Doubles the calls that precede a request |
 | **One immutable register per key, read when a node first sees its id** | Chosen. A cached key cannot become outdated, because the only changes are a revocation, which is read anyway, and the time |
 
+Calls between nodes for 1,000 presigned GETs of an empty object on one of 12 nodes, background work included, in two alternating runs:
+
+| Key | Calls |
+|---|---|
+| In `cluster.toml` | 24,357 and 24,399 |
+| Created, with an expiry | 24,487 and 24,272 |
+
 The price of immutability is that an id is used once. Revoked ids already had that rule.
 
 A request with an unknown id now causes a read before its signature is checked. Those reads have a pool of their own, so a
@@ -68,6 +75,8 @@ Both are wrong at once if all nodes restart with earlier clocks. The counted tim
 expired would work again. A key therefore gets 503 while the wall clocks have fallen behind the counted time by over a minute since its creation.
 That threshold grows by 0.1% of the key's age, because a raw monotonic clock that gains 50 ppm would otherwise reach it in 14 days.
 
+The first version refused `create-key` in the first half second of a cluster, before any set had a counted time. The creation now starts it.
+
 Both times come from the node's memory. `read_time_bounds` would be fresher, but it needs 9 disks where a GET needs 8, and makes calls.
 
 ## Left to do
@@ -75,5 +84,6 @@ Both times come from the node's memory. `read_time_bounds` would be fresher, but
 - A machine that is frozen with both of its clocks accepts an expired key until its next survey of the peers, for up to 3 s. Presigned URLs
   have the same window. Sending the time with each reply of the revocation read would close it for both.
 - `confirm-clock` advances the counted time, which shortens keys that were created before it by the same amount.
+- The simulation catches the mutation `rotation_loses_created_keys`. `created_key_ignores_counted_time` has run with only 4 seeds, which all missed it.
 - Ciphertexts under earlier cluster secrets, and expired keys, are never removed.
 - The replicator compares every key in each pass, at 5 ms of interval per key. It was not tried with thousands.
