@@ -91,16 +91,7 @@ impl SetClient {
             (payload, results.len() - 1)
         };
         let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
-        let _urgency = self.resources.contended_registers.extend_timeout(id, &mut retry);
-        let lock = self
-            .resources
-            .locks
-            .acquire_lock(
-                (self.id, self.generation, id),
-                self.is_contended(id),
-                retry.get_deadline(),
-            )
-            .await?;
+        let lock = self.acquire_lock(id, &mut retry).await?;
         // Only a prepare phase learns of starts before anything is sent. A member that has missed
         // one would accept an outdated result, and the next round would have to adopt it.
         let previous = lock.take_committed_round().filter(|_| fence.is_none());
@@ -144,17 +135,9 @@ impl SetClient {
         &self,
         id: RegisterId,
         quorum: usize,
-        retry: Retry,
+        mut retry: Retry,
     ) -> Result<Payload, StoreError> {
-        let _lock = self
-            .resources
-            .locks
-            .acquire_lock(
-                (self.id, self.generation, id),
-                self.is_contended(id),
-                retry.get_deadline(),
-            )
-            .await?;
+        let _lock = self.acquire_lock(id, &mut retry).await?;
         // The previous holder of the lock has probably settled the register.
         if let Some(payload) = self.run_read_phase(id, quorum, MemberSet::ALL).await? {
             return Ok(payload);

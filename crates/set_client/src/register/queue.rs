@@ -5,18 +5,21 @@
 //! asks another member, competes as before.
 
 use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_protocol::StoreError;
 use barrow_protocol::messages::{PollProposerQueue, TICKET_LIFETIME};
 use barrow_types::{MemberIndex, RegisterId, SET_SIZE};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::SetClient;
 use crate::health::SetHealth;
+use crate::resources::proposer_locks::ProposerLock;
 use crate::retry::Retry;
 
 /// A register counts as contended once other proposers have delayed one operation for this long.
@@ -30,8 +33,17 @@ const MAX_POLL_INTERVAL: Duration = TICKET_LIFETIME.checked_div(8).unwrap();
 /// The next proposer polls at this fraction of the time that it has waited.
 const POLL_INTERVAL_DIVISOR: u32 = 128;
 
-/// When each register was last found contended, and a token that each of its urgent changes holds.
-pub struct ContendedRegisters(Mutex<LruCache<RegisterId, (Instant, Arc<()>)>>);
+/// The registers for which this node has recently competed with others.
+pub struct ContendedRegisters(Mutex<LruCache<RegisterId, ContendedRegister>>);
+
+struct ContendedRegister {
+    /// When other proposers last delayed an operation.
+    delayed_at: Instant,
+    /// Each urgent change holds a clone.
+    urgency_token: Arc<()>,
+    /// Locked while this node has a ticket in the register's queue.
+    ticket_mutex: Arc<tokio::sync::Mutex<()>>,
+}
 
 impl Default for ContendedRegisters {
     fn default() -> Self {
@@ -44,16 +56,28 @@ impl ContendedRegisters {
     pub(crate) fn record_delay(&self, id: RegisterId, started_at: Instant) {
         if started_at.elapsed() >= CONTENDED_DELAY {
             let now = Instant::now();
-            self.0.lock().get_or_insert_mut(id, || (now, Arc::default())).0 = now;
+            let create_entry = || ContendedRegister {
+                delayed_at: now,
+                urgency_token: Arc::default(),
+                ticket_mutex: Arc::default(),
+            };
+            self.0.lock().get_or_insert_mut(id, create_entry).delayed_at = now;
         }
     }
 
     fn is_contended(&self, id: RegisterId) -> bool {
-        self.0.lock().peek(&id).is_some_and(|(time, _)| time.elapsed() < CONTENTION_LIFETIME)
+        self.0
+            .lock()
+            .peek(&id)
+            .is_some_and(|entry| entry.delayed_at.elapsed() < CONTENTION_LIFETIME)
     }
 
     fn has_urgent_change(&self, id: RegisterId) -> bool {
-        self.0.lock().peek(&id).is_some_and(|(_, token)| Arc::strong_count(token) > 1)
+        self.0.lock().peek(&id).is_some_and(|entry| Arc::strong_count(&entry.urgency_token) > 1)
+    }
+
+    fn get_ticket_mutex(&self, id: RegisterId) -> Arc<tokio::sync::Mutex<()>> {
+        self.0.lock().peek(&id).map(|entry| entry.ticket_mutex.clone()).unwrap_or_default()
     }
 
     /// Extends `retry` if `id` is contended. If the request's deadline prevents that, it returns a token
@@ -62,7 +86,7 @@ impl ContendedRegisters {
         if !self.is_contended(id) || retry.set_timeout(CONTENDED_TIMEOUT) {
             return None;
         }
-        self.0.lock().peek(&id).map(|(_, token)| token.clone())
+        self.0.lock().peek(&id).map(|entry| entry.urgency_token.clone())
     }
 }
 
@@ -79,7 +103,27 @@ impl SetClient {
         self.resources.contended_registers.is_contended(id)
     }
 
-    /// Waits for the earlier proposers of `id`. Returns `None` at once unless it is contended.
+    /// Waits for this node's earlier proposers of `id`, until the deadline of `retry`.
+    pub(crate) async fn acquire_lock(
+        &self,
+        id: RegisterId,
+        retry: &mut Retry,
+    ) -> Result<ProposerLock<'_>, StoreError> {
+        let lock_id = (self.id, self.generation, id);
+        let mut lock = pin!(self.resources.locks.acquire_lock(lock_id, || self.is_contended(id)));
+        // The first writers of a burst all arrive before their register is known to be contended.
+        loop {
+            let _urgency = self.resources.contended_registers.extend_timeout(id, retry);
+            let next_check = retry.get_deadline().min(Instant::now() + CONTENDED_DELAY);
+            match timeout_at(next_check, &mut lock).await {
+                Ok(lock) => return Ok(lock),
+                Err(_) if next_check == retry.get_deadline() => return Err(StoreError::Contended),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Waits for the earlier proposers of `id` on all nodes. Returns `None` at once unless it is contended.
     pub(crate) async fn acquire_ticket(&self, id: RegisterId) -> Option<Ticket> {
         if !self.resources.contended_registers.is_contended(id) {
             return None;
@@ -103,6 +147,12 @@ impl SetClient {
     /// Keeps a ticket in the queue until `position` has no receiver, a call fails, or this node lacks
     /// the quorum to use its turn.
     async fn poll_queue(self, id: RegisterId, position: watch::Sender<Option<u32>>) {
+        // This node's previous ticket must leave the queue first. Otherwise the new one may wait for
+        // it, and its proposer then repeats the prepare phase although no other node has proposed.
+        let _guard = self.resources.contended_registers.get_ticket_mutex(id).lock_owned().await;
+        if position.is_closed() {
+            return;
+        }
         let (started_at, ticket) = (Instant::now(), self.environment.generate_u64());
         while let Some(member) = self.find_queue_member(id) {
             let is_urgent = self.resources.contended_registers.has_urgent_change(id);

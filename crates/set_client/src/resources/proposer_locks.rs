@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_consensus::Proposal;
-use barrow_protocol::StoreError;
 use barrow_types::{RegisterId, SetGeneration, SetId};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 /// A continued round sends its change without first seeing 9 disks. If they are gone, the outcome
 /// is unknown where a prepare phase would have failed definitely, so only recent rounds continue.
@@ -40,11 +39,17 @@ pub struct ProposerLocks {
 
 #[derive(Default)]
 struct Queue {
-    mutex: Arc<tokio::sync::Mutex<()>>,
-    /// A proposer needs one of these before `mutex`: the second if it is deferrable.
-    class_mutexes: [Arc<tokio::sync::Mutex<()>>; 2],
+    mutexes: QueueMutexes,
     /// The holder and the waiters.
     user_count: usize,
+}
+
+/// Each serves its waiters in their order of arrival. A proposer locks that of its class before `round`.
+#[derive(Clone, Default)]
+struct QueueMutexes {
+    deferrable: Arc<tokio::sync::Mutex<()>>,
+    ordinary: Arc<tokio::sync::Mutex<()>>,
+    round: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// When the new generation is full, it replaces the old one.
@@ -62,29 +67,30 @@ pub struct ProposerLock<'a> {
 }
 
 impl ProposerLocks {
-    /// If `is_contended`, this node gets too few rounds for requests with short timeouts to share
-    /// them equally, so those overtake the deferrable ones.
+    /// While `is_contended`, this node gets too few rounds for requests with short timeouts to share
+    /// them equally. A deferrable proposer whose turn has come then also waits for all the others.
     pub(crate) async fn acquire_lock(
         &self,
         id: LockId,
-        is_contended: bool,
-        deadline: Instant,
-    ) -> Result<ProposerLock<'_>, StoreError> {
+        is_contended: impl Fn() -> bool,
+    ) -> ProposerLock<'_> {
         let mutexes = {
             let mut queues = self.queues.lock();
             let queue = queues.entry(id).or_default();
             queue.user_count += 1;
-            let is_deferrable = DEFERRABLE_SCOPE.try_get().is_ok();
-            let class_mutex = queue.class_mutexes[usize::from(is_deferrable)].clone();
-            [(is_deferrable || !is_contended).then_some(class_mutex), Some(queue.mutex.clone())]
+            queue.mutexes.clone()
         };
         // The value exists before the wait, so that a cancelled waiter leaves the queue too.
         let mut lock = ProposerLock { locks: self, id, guards: Vec::new() };
-        for mutex in mutexes.into_iter().flatten() {
-            let guard = timeout_at(deadline, mutex.lock_owned()).await;
-            lock.guards.push(guard.map_err(|_| StoreError::Contended)?);
+        let is_deferrable = DEFERRABLE_SCOPE.try_get().is_ok();
+        if is_deferrable {
+            lock.guards.push(mutexes.deferrable.lock_owned().await);
         }
-        Ok(lock)
+        if !is_deferrable || is_contended() {
+            lock.guards.push(mutexes.ordinary.lock_owned().await);
+        }
+        lock.guards.push(mutexes.round.lock_owned().await);
+        lock
     }
 }
 
@@ -121,6 +127,8 @@ impl Drop for ProposerLock<'_> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[tokio::test]
@@ -129,9 +137,8 @@ mod tests {
             ProposerLocks::default(),
             (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters")),
         );
-        let lock = locks.acquire_lock(id, false, Instant::now()).await.unwrap();
-        let second = locks.acquire_lock(id, false, Instant::now()).await;
-        assert_eq!(second.err(), Some(StoreError::Contended));
+        let lock = locks.acquire_lock(id, || false).await;
+        assert!(locks.acquire_lock(id, || false).now_or_never().is_none());
 
         lock.save_committed_round(Proposal::default());
         lock.take_committed_round();
@@ -145,10 +152,7 @@ mod tests {
         let (locks, order) = (ProposerLocks::default(), Mutex::new(String::new()));
         let id = (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters"));
         let run_proposer = async |class| {
-            let _lock = locks
-                .acquire_lock(id, false, Instant::now() + Duration::from_mins(1))
-                .await
-                .unwrap();
+            let _lock = locks.acquire_lock(id, || false).await;
             order.lock().push(class);
             tokio::time::sleep(Duration::from_secs(1)).await;
         };
@@ -157,16 +161,26 @@ mod tests {
         assert_eq!(*order.lock(), "odododod");
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn proposers_keep_their_order_when_the_register_becomes_contended() {
+        let (locks, order) = (ProposerLocks::default(), Mutex::new(Vec::new()));
+        let id = (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters"));
+        let run_proposer = async |index| {
+            let _lock = locks.acquire_lock(id, || index >= 3).await;
+            order.lock().push(index);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        futures::future::join_all((0..6).map(&run_proposer)).await;
+        assert_eq!(*order.lock(), [0, 1, 2, 3, 4, 5]);
+    }
+
     #[tokio::test]
     async fn register_of_another_set_or_generation_has_its_own_lock_and_round() {
         let (locks, id) = (ProposerLocks::default(), RegisterId::for_bucket("masters"));
-        let lock = locks
-            .acquire_lock((SetId(0), SetGeneration::FIRST, id), false, Instant::now())
-            .await
-            .unwrap();
+        let lock = locks.acquire_lock((SetId(0), SetGeneration::FIRST, id), || false).await;
         lock.save_committed_round(Proposal::default());
         for other_id in [(SetId(1), SetGeneration::FIRST, id), (SetId(0), SetGeneration(1), id)] {
-            let other = locks.acquire_lock(other_id, false, Instant::now()).await.unwrap();
+            let other = locks.acquire_lock(other_id, || false).await;
             assert_eq!(other.take_committed_round(), None);
         }
     }

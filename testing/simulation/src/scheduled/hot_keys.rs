@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_admission::Limits;
+use barrow_consensus::Request;
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{Propose, ReadVote};
@@ -19,7 +20,7 @@ use barrow_types::{NodeId, RegisterId, SET_SIZE};
 use futures::future::{select, try_join_all};
 use tokio::time::{Instant, sleep};
 
-use super::{ONE_SET, delay_method, run_test, run_test_with_parameters};
+use super::{ONE_SET, delay_method, drop_calls, run_test, run_test_with_parameters};
 use crate::client::{Payload, create_deadlines, send_request_to};
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
@@ -245,6 +246,57 @@ fn creates_and_puts_overtake_the_deferrable_changes_of_their_node() -> Result<()
         put?;
         ensure!(Instant::now() > deadlines.cancellation, "the changes took under 25 s");
         Ok(())
+    })
+}
+
+#[test]
+fn consecutive_changes_of_one_node_skip_the_prepare_phase_of_a_contended_key() -> Result<()> {
+    const CHANGE_COUNT: usize = 100;
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        workload.prepare_hot_key().await?;
+        let rule = delay_method(world, Propose::METHOD, Duration::from_millis(200));
+        workload.run_writers(&world.nodes).await?;
+        world.network.rules.remove_rule(rule);
+        // The calls to a queue on its own node would keep their order.
+        let (node, prepare_count) = (workload.get_queue_node(1), Arc::new(AtomicUsize::new(0)));
+        let gateway = world.get_endpoint(node).node.gateway.clone();
+        let owner = gateway.get_last_owner(key, None);
+        ensure!(owner.set.is_contended(owner.register));
+        let counter = prepare_count.clone();
+        drop_calls(world, move |sender, call| {
+            if sender == node && call.method == Propose::METHOD {
+                let Propose { id, request, .. } = call.decode_message().unwrap();
+                let is_prepare = id == owner.register && !matches!(request, Request::Accept(_));
+                counter.fetch_add(is_prepare.into(), Relaxed);
+            }
+            false
+        });
+        try_join_all((0..CHANGE_COUNT).map(|_| gateway.change_key(key, KeyRecord::fence_expiries)))
+            .await?;
+        // The first change needs the phase, and so does one that follows a background task.
+        let phase_count = prepare_count.load(Relaxed) / SET_SIZE;
+        ensure!(phase_count < CHANGE_COUNT / 10, "the changes had {phase_count} prepare phases");
+        Ok(())
+    })
+}
+
+#[test]
+fn writers_that_arrive_before_their_key_is_contended_succeed_at_their_first_attempt() -> Result<()>
+{
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        workload.prepare_hot_key().await?;
+        // One change of each writer takes longer than the timeout for an uncontended register.
+        delay_method(world, Propose::METHOD, Duration::from_millis(60));
+        let writers = world.nodes[..3].iter().cycle().take(180).map(async |&node| {
+            let gateway = world.get_endpoint(node).node.gateway.clone();
+            for _ in 0..2 {
+                gateway.change_key(&workload.keys[0].name, KeyRecord::fence_expiries).await?;
+            }
+            anyhow::Ok(())
+        });
+        try_join_all(writers).await.map(drop)
     })
 }
 
