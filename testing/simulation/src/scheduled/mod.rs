@@ -1,4 +1,7 @@
 //! Tests with a written schedule, for interleavings that too few random seeds reach.
+//!
+//! Any change of the code changes the delays that a seed draws, so a test must pass with every seed.
+//! `BARROW_SEED_OFFSET` is added to the seed of each test, to check that.
 
 mod added_clocks;
 mod buckets;
@@ -35,12 +38,13 @@ mod upload_clocks;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use barrow_gateway::{Gateway, ListedVersion};
 use barrow_protocol::envelope::Envelope;
 use barrow_protocol::records::LifecycleRule;
 use barrow_protocol::reports::ClusterStatus;
 use barrow_types::{NodeId, ObjectKey, ObjectLock, UploadId};
+use rayon::prelude::*;
 
 use crate::model::{Bucket, Key};
 use crate::operations::list::list_key_versions;
@@ -53,6 +57,9 @@ use crate::world::{Disruption, Disruptions, Layout, Parameters, World};
 
 const LIFECYCLE_DAY: Duration = Duration::from_mins(2);
 const DAY_MS: i64 = 86_400_000;
+const SEARCH_BATCH_SIZE: u64 = 60;
+/// These all miss a state that 2% of the seeds reach with a probability below 1e-10.
+const MAX_SEARCH_SEED_COUNT: u64 = 1200;
 const ONE_SET: &[Layout] = &[(12, 1)];
 
 /// Runs `test` on a formatted cluster with one bucket. A second entry of `layouts` is an expansion.
@@ -79,7 +86,9 @@ fn run_test_with_parameters<T>(
             Default::default();
         change_parameters(parameters);
     };
-    run_in_world(seed, adjust, async |world| {
+    let offset = std::env::var("BARROW_SEED_OFFSET").map_or(Ok(0), |text| text.parse::<u64>());
+    let offset = offset.context("BARROW_SEED_OFFSET is not a number")?;
+    run_in_world(seed + offset, adjust, async |world| {
         let bucket = Bucket { name: "masters".into(), is_configurable: true, ..Default::default() };
         let name = ObjectKey::new(&bucket.name, "hot");
         let workload = &Workload::new(
@@ -90,6 +99,20 @@ fn run_test_with_parameters<T>(
         world.has_had_faults.set(true);
         test(workload).await
     })
+}
+
+/// Runs a test that only some seeds can bring into the `state` that it checks. `run_seed` returns
+/// whether its seed has. After the first [`SEARCH_BATCH_SIZE`] seeds, the search ends once one has.
+fn search_seeds(state: &str, run_seed: impl Fn(u64) -> Result<bool> + Sync) -> Result<()> {
+    for start in (0..MAX_SEARCH_SEED_COUNT).step_by(SEARCH_BATCH_SIZE as usize) {
+        let seeds = (start..start + SEARCH_BATCH_SIZE).into_par_iter();
+        let results = seeds.map(|seed| run_seed(seed).with_context(|| format!("seed {seed}")));
+        let results = results.collect::<Result<Vec<_>>>()?;
+        if results.contains(&true) {
+            return Ok(());
+        }
+    }
+    bail!("in none of {MAX_SEARCH_SEED_COUNT} seeds, {state}")
 }
 
 /// Adds a rule that returns how much longer a call of a node takes to arrive, and returns its id.

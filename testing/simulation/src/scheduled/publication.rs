@@ -9,10 +9,9 @@ use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ClaimShard, ListChangedUploads, ListVersions};
 use barrow_protocol::reports::Health;
 use barrow_types::SET_SIZE;
-use rayon::prelude::*;
 use tokio::time::sleep;
 
-use super::{ONE_SET, delay_method, run_test};
+use super::{ONE_SET, delay_method, run_test, search_seeds};
 use crate::client::{Payload, send_request};
 use crate::faults::{Incident, state_loss};
 use crate::operations::get::{ReadOutcome, head_version};
@@ -79,13 +78,13 @@ pub async fn roll_back_during_publication<T>(
 
 #[test]
 fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result<()> {
-    let count_checks = |seed| {
+    search_seeds("the member that was rolled back is recorded as a holder", |seed| {
         run_test(seed, ONE_SET, async |workload| {
             let (world, key) = (workload.world, &workload.keys[0]);
             // A key with an object stays on its set.
             upload_master(workload, key).await?;
             let ReadOutcome::Found(object) = head_version(workload, key, None).await? else {
-                return Ok(0);
+                return Ok(false);
             };
             let set = world.find_set(&key.name, object.upload_id);
             let member = world.random.generate_in(..SET_SIZE);
@@ -93,12 +92,9 @@ fn status_shows_a_holder_that_was_rolled_back_during_the_publication() -> Result
                 upload_master(workload, key).await?;
                 observe_object(workload, key).await
             };
-            roll_back_during_publication(world, set, member, publish).await.map(u64::from)
+            roll_back_during_publication(world, set, member, publish).await
         })
-    };
-    let check_count: u64 = (0..60).into_par_iter().map(count_checks).sum::<Result<_>>()?;
-    assert!(check_count > 0, "no seed recorded the member that was rolled back");
-    Ok(())
+    })
 }
 
 #[test]

@@ -7,10 +7,9 @@ use barrow_protocol::records::{
 };
 use barrow_protocol::reports::Health;
 use barrow_types::{ManifestHash, ObjectData, ObjectKey, SET_SIZE, UploadRef};
-use rayon::prelude::*;
 
 use super::publication::{empty_disks_without_repair, roll_back_during_publication};
-use super::{ONE_SET, run_test};
+use super::{ONE_SET, run_test, search_seeds};
 use crate::checks::convergence::check_convergence;
 use crate::checks::files::read_object_paths;
 use crate::wait::wait_until;
@@ -54,7 +53,7 @@ fn status_shows_a_degraded_version_that_a_gateway_has_only_committed() -> Result
 
 #[test]
 fn status_shows_a_holder_that_was_rolled_back_before_its_version_was_replaced() -> Result<()> {
-    let count_checks = |seed| {
+    search_seeds("the member that was rolled back is recorded as a holder", |seed| {
         run_test(seed, ONE_SET, async |workload| {
             let (world, name) = (workload.world, put_sharded_object(workload).await?);
             let get_gateway = |node| world.get_endpoint(node).node.gateway.clone();
@@ -64,36 +63,33 @@ fn status_shows_a_holder_that_was_rolled_back_before_its_version_was_replaced() 
             let publish_and_replace = async {
                 // The fault may fail either request.
                 if workload.put_version(false).await.is_err() {
-                    return Ok(0);
+                    return Ok(false);
                 }
                 // A node that cannot reach the member replaces the version.
                 let links = world.network.faults.lock().cut_links.clone();
                 let Some(&(node, _)) = links.iter().rfind(|it| it.1 == set.get_node(member)) else {
-                    return Ok(0);
+                    return Ok(false);
                 };
                 let gateway = get_gateway(node);
                 let object = gateway.get_object_info(name).await?;
                 let ObjectData::Sharded { manifest, holders, .. } = object.data else {
-                    return Ok(0);
+                    return Ok(false);
                 };
                 let upload = UploadRef::new(name, object.upload_id);
                 let paths = read_object_paths(set, upload, manifest)?;
                 let (key, _) = gateway.locate_key(name).await?;
                 if key.set.change_register(key.register, add_marker).await.is_err() {
-                    return Ok(0);
+                    return Ok(false);
                 }
                 let health = workload.get_status().await?.health;
                 let drive = &set.drives[member];
                 let lacks_files = !paths.iter().all(|path| drive.has_synced_since_state_loss(path));
                 ensure!(health != Health::Healthy || !lacks_files, "member {member} lacks files");
-                Ok(u64::from(lacks_files && holders.get_members().contains(member)))
+                Ok(lacks_files && holders.get_members().contains(member))
             };
             roll_back_during_publication(world, set, member, publish_and_replace).await
         })
-    };
-    let check_count: u64 = (0..60).into_par_iter().map(count_checks).sum::<Result<_>>()?;
-    assert!(check_count > 0, "no seed recorded the member that was rolled back");
-    Ok(())
+    })
 }
 
 #[test]
