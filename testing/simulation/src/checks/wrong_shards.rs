@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use super::convergence::check_convergence;
 use crate::operations::get::read_version;
 use crate::operations::put::put_object;
+use crate::operations::upload::old_formats::{Release, upload_old_master};
 use crate::workload::Workload;
 use crate::world::{CRC_POLYNOMIAL, DamageKind};
 
@@ -20,6 +21,8 @@ pub async fn check_wrong_shards(workload: &Workload<'_>) -> Result<()> {
     // Only a part of several stripes has a range that needs no whole part.
     workload.fixed_payload_size.set(2 * STRIPE_SIZE);
     put_object(workload, &workload.keys[0]).await?;
+    // Without cross-checksums, a range from fewer than 11 shards is checked by its whole part.
+    upload_old_master(workload, &workload.keys[1], Release::V0_2).await?;
     let objects = &check_convergence(workload).await?;
     let wrong_member = random.generate_in(..SET_SIZE);
     for set in &world.sets {

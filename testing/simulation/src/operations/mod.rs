@@ -74,6 +74,7 @@ const OPERATIONS: &[Group] = &[
             8 ANY put::put_object,
             4 ANY put::put_conditionally,
             2 ANY upload::upload_master,
+            1 ANY upload::old_formats::resume_old_upload,
             3 ANY upload::races::move_empty_key,
             4 ANY delete::delete_object,
             2 ANY delete::delete_conditionally,
@@ -93,6 +94,7 @@ const OPERATIONS: &[Group] = &[
             1 ANY upload::replacements::send_delayed_part,
             4 ANY upload::overlaps::send_overlapping_parts,
             3 ANY upload::resumption::resume_after_crash,
+            2 ANY upload::old_formats::resume_old_upload,
         ],
     },
     Group {
@@ -153,6 +155,7 @@ const OPERATIONS: &[Group] = &[
             3 ANY upload::races::race_with_status,
             2 ANY upload::upload_master,
             2 ANY upload::resumption::abandon_upload,
+            1 ANY upload::old_formats::resume_old_upload,
             1 ANY risks::delete_if_lost,
             1 ANY maintenance::start_maintenance,
             1 ANY maintenance::verify_object,

@@ -2,6 +2,7 @@
 
 pub mod copies;
 pub mod interruptions;
+pub mod old_formats;
 pub mod overlaps;
 pub mod races;
 pub mod replacements;
