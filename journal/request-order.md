@@ -50,6 +50,20 @@ Only the first row was measured. The others were compared by reasoning.
 - **Upgrade.** Nodes of 0.4.0 read only the empty key's record, so every node uses that until the cluster writes version 5. The first change after that
   copies its order. Starting with an empty order would have let a request from the last 15 minutes undo a change from before the upgrade.
 
+## What a tester found in the first version
+
+All three were regressions from 0.4.0, in [this report](testers/order.md).
+
+| Find | Wrong assumption | Change |
+|---|---|---|
+| A client timed out and closed during a partition. Its Complete published at 72 s, over its later master | That a closed socket answers a probe with a reset. In `FIN-WAIT-1` it acknowledges, and its FIN can be in backoff for 2 minutes | Only a series of packets without a gap counts, from the request's arrival on |
+| A Complete stayed concurrent for 25 s after its client's last packet, at any age | That a packet restarts the client's timeout | The 25 s count from the arrival again. Beyond them the last packet must be under 3 s old, so probes go out every second, and only on connections with a Complete |
+| DeleteObjects failed on every retry while an unrelated set was down | That probing every set costs only pings | It probes the sets of its keys |
+
+The tester proposed to publish only after a packet that follows the overtaking change, which has no window at all. On a key that is written more
+than once a second such a packet never arrives in time, and the Complete would fail as it did in 0.4.0. The window of 3 s remains, and needs a client
+that loses its link to the gateway, gives up and writes through another node within that time.
+
 ## Costs
 
 - A client whose clock is behind cannot stream onto a key that another client has just written. That was so for boto3, and now is for mc and `rclone rcat`.

@@ -6,6 +6,10 @@
 //!
 //! One mechanism detects pauses and partitions: a running request keeps confirming that this node
 //! reaches a write quorum, and a long gap between two confirmations is an *interruption*.
+//!
+//! A request that can outlast the timeouts of clients also reports the packets from its client. They
+//! show that the client is waiting only while their series has no gap. A client that has closed its
+//! socket during a partition acknowledges packets afterwards too, until it repeats its FIN.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,6 +30,8 @@ use crate::state::Gateway;
 const MAX_CONTACT_GAP: Duration = Duration::from_secs(1);
 /// A request that ends within this time sends no probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A longer time without a packet from the client ends the series. It allows for one lost probe.
+const MAX_CLIENT_SILENCE: Duration = Duration::from_secs(3);
 /// Below the 30 s after which the first stock clients abandon a request.
 const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -38,17 +44,37 @@ pub struct RequestWatch {
     probe_task: OnceLock<RemoteHandle<()>>,
 }
 
+/// A point in time by both clocks, because the monotonic one stops while a machine is suspended.
+#[derive(Clone, Copy, Debug)]
+struct ObservationTime {
+    instant: Instant,
+    timestamp: Timestamp,
+}
+
+impl ObservationTime {
+    fn from_instant(environment: &Environment, instant: Instant) -> Self {
+        Self {
+            instant,
+            timestamp: environment.get_timestamp().subtract_duration(instant.elapsed()),
+        }
+    }
+
+    fn get_age(&self, environment: &Environment) -> Duration {
+        self.instant.elapsed().max(environment.get_timestamp().duration_since(self.timestamp))
+    }
+}
+
 #[derive(Debug)]
 struct WatchState {
-    /// The latest time at which the client is known to have been waiting.
-    client_seen_at: Instant,
+    /// The latest packet of the series from the client, which begins with the request's arrival.
+    client_seen_at: ObservationTime,
     /// How long the body was being transferred. A client's timeout does not run while it sends.
     transfer_time: Duration,
     has_stalled_body: bool,
+    /// The keys of a request that has several. Only their sets are probed.
+    listed_keys: Option<Arc<[ObjectKey]>>,
     /// When this node last confirmed its quorum.
-    contact_at: Instant,
-    /// The same moment by the wall clock. The monotonic clock stops while a machine is suspended.
-    contact_timestamp: Timestamp,
+    contact_at: ObservationTime,
     /// The end of the latest interruption.
     interrupted_until: Option<Instant>,
 }
@@ -56,12 +82,13 @@ struct WatchState {
 impl RequestWatch {
     /// [`Gateway::start_watching`] must follow at once, or the request counts as interrupted.
     pub fn new(environment: &Environment, arrival: Instant) -> Arc<Self> {
+        let arrival_time = ObservationTime::from_instant(environment, arrival);
         let state = WatchState {
-            client_seen_at: arrival,
+            client_seen_at: arrival_time,
             transfer_time: Duration::ZERO,
             has_stalled_body: false,
-            contact_at: arrival,
-            contact_timestamp: environment.get_timestamp().subtract_duration(arrival.elapsed()),
+            listed_keys: None,
+            contact_at: arrival_time,
             interrupted_until: None,
         };
         Arc::new(Self {
@@ -72,16 +99,25 @@ impl RequestWatch {
         })
     }
 
+    /// Records that the request changes only `keys`, so that the outage of another set does not
+    /// interrupt it.
+    pub fn record_listed_keys(&self, keys: impl IntoIterator<Item = ObjectKey>) {
+        self.state.lock().listed_keys = Some(keys.into_iter().collect());
+    }
+
     /// Records that the client has sent nothing of its body for so long that it may have given up.
     pub fn record_stalled_body(&self) {
         self.state.lock().has_stalled_body = true;
     }
 
-    /// Records that the client has answered on its connection after `time`. Whatever has happened
-    /// before `time` no longer matters.
-    pub fn record_connected_client(&self, time: Instant) {
+    /// Records that the latest packet from the client has arrived `age` ago.
+    pub fn record_client_packet(&self, age: Duration) {
         let mut state = self.state.lock();
-        state.client_seen_at = state.client_seen_at.max(time);
+        let gap = state.client_seen_at.get_age(&self.environment).saturating_sub(age);
+        if !gap.is_zero() && gap <= MAX_CLIENT_SILENCE {
+            state.client_seen_at =
+                ObservationTime::from_instant(&self.environment, Instant::now() - age);
+        }
     }
 
     pub(crate) fn record_transfer(&self, duration: Duration) {
@@ -95,33 +131,31 @@ impl RequestWatch {
             mark_rare_branch!("a running request is interrupted");
             state.interrupted_until = Some(Instant::now());
         }
-        state.contact_at = time;
-        state.contact_timestamp =
-            self.environment.get_timestamp().subtract_duration(time.elapsed());
+        state.contact_at = ObservationTime::from_instant(&self.environment, time);
     }
 
     fn is_contact_overdue(&self, state: &WatchState) -> bool {
-        let wall_clock_gap =
-            self.environment.get_timestamp().duration_since(state.contact_timestamp);
-        state.contact_at.elapsed().max(wall_clock_gap) > MAX_CONTACT_GAP
+        state.contact_at.get_age(&self.environment) > MAX_CONTACT_GAP
     }
 }
 
 impl DeliverySource for RequestWatch {
     fn get_delivery(&self) -> Delivery {
-        let state = self.state.lock();
+        let (state, age) = (self.state.lock(), self.arrival.elapsed());
         // After a pause, the request can run before the task that would record the interruption.
+        // A later packet of the series shows that the client has outlasted an interruption.
         let is_interrupted = self.is_contact_overdue(&state)
-            || state.interrupted_until.is_some_and(|end| end > state.client_seen_at);
-        let wait_time = state.client_seen_at.elapsed().saturating_sub(state.transfer_time);
+            || state.interrupted_until.is_some_and(|end| end > state.client_seen_at.instant);
+        let is_connected = state.client_seen_at.get_age(&self.environment) <= MAX_CLIENT_SILENCE;
+        let is_overdue = age.saturating_sub(state.transfer_time) >= MIN_CLIENT_TIMEOUT;
         let client = if is_interrupted {
             ClientState::Unknown
-        } else if state.has_stalled_body || wait_time >= MIN_CLIENT_TIMEOUT {
+        } else if state.has_stalled_body || (is_overdue && !is_connected) {
             ClientState::MayHaveTimedOut
         } else {
             ClientState::Waiting
         };
-        Delivery { age: self.arrival.elapsed(), client }
+        Delivery { age, client }
     }
 }
 
@@ -175,7 +209,14 @@ impl Gateway {
     ) {
         sleep(PROBE_INTERVAL).await;
         loop {
-            let Some(time) = Box::pin(self.confirm_quorums(&key, upload)).await else { continue };
+            let listed_keys =
+                watch.upgrade().and_then(|watch| watch.state.lock().listed_keys.clone());
+            let sets = match listed_keys {
+                Some(keys) => self.list_last_owners(&keys),
+                None if key.key.is_empty() => self.cluster.list_active_sets(),
+                None => vec![self.get_last_owner(&key, upload).set],
+            };
+            let Some(time) = Box::pin(self.confirm_quorums(&sets)).await else { continue };
             if let Some(watch) = watch.upgrade() {
                 watch.record_contact(time);
             }
@@ -183,14 +224,60 @@ impl Gateway {
         }
     }
 
-    /// Returns the earliest of the times at which the sets of a request had their quorums.
-    async fn confirm_quorums(&self, key: &ObjectKey, upload: Option<UploadId>) -> Option<Instant> {
-        let sets = match key.key.is_empty() {
-            true => self.cluster.list_active_sets(),
-            false => vec![self.get_last_owner(key, upload).set],
-        };
+    fn list_last_owners(&self, keys: &[ObjectKey]) -> Vec<SetClient> {
+        let sets = keys.iter().map(|key| self.get_last_owner(key, None).set);
+        BTreeMap::from_iter(sets.map(|set| (set.id, set))).into_values().collect()
+    }
+
+    /// Returns the earliest of the times at which `sets` had their quorums.
+    async fn confirm_quorums(&self, sets: &[SetClient]) -> Option<Instant> {
         let probes = sets.iter().map(|set| self.quorum_contacts.confirm_quorum(set));
         // `None` is less than any time.
-        join_all(probes).await.into_iter().min().flatten()
+        join_all(probes).await.into_iter().min().unwrap_or_else(|| Some(Instant::now()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(500);
+
+    /// Runs a request whose gateway has its quorum throughout. Each of `phases` is a number of seconds,
+    /// and whether packets from the client arrive in them.
+    async fn observe_client(phases: &[(u32, bool)]) -> ClientState {
+        let watch = RequestWatch::new(&Environment::from_system(), Instant::now());
+        let mut last_packet_at = Instant::now();
+        for &(seconds, has_packets) in phases {
+            for _ in 0..2 * seconds {
+                sleep(STEP).await;
+                if has_packets {
+                    last_packet_at = Instant::now();
+                }
+                watch.record_contact(Instant::now());
+                watch.record_client_packet(last_packet_at.elapsed());
+            }
+        }
+        watch.get_delivery().client
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_is_waiting_at_any_age_while_its_packets_arrive() {
+        assert_eq!(
+            observe_client(&[(100, true), (2, false), (100, true)]).await,
+            ClientState::Waiting
+        );
+        assert_eq!(observe_client(&[(24, false)]).await, ClientState::Waiting);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn packets_do_not_restart_the_timeout_of_a_client() {
+        assert_eq!(observe_client(&[(28, true), (4, false)]).await, ClientState::MayHaveTimedOut);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn packets_after_a_partition_show_no_waiting_client() {
+        let state = observe_client(&[(1, true), (57, false), (15, true)]).await;
+        assert_eq!(state, ClientState::MayHaveTimedOut);
     }
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::audit_unparsed_request;
-use crate::connection::liveness::report_acknowledgements;
+use crate::connection::liveness::report_packets;
 use crate::connection::slots::Slot;
 use crate::connection::stream::ClientStream;
 use crate::connection::{ConnectionState, ReceiveBuffer, proxy};
@@ -99,12 +99,15 @@ pub(crate) async fn serve_client(
         drain_token: None.into(),
     };
     let state = Arc::new(state);
-    let acknowledgements = report_acknowledgements(socket.as_raw_fd(), &state);
+    // SAFETY: `serve_socket` owns the socket, and the `select!` below ends as soon as that returns.
+    #[allow(unsafe_code)]
+    let descriptor = unsafe { BorrowedFd::borrow_raw(socket.as_raw_fd()) };
+    let packet_reports = report_packets(descriptor, &state);
     let connection = Connection { service, state: state.clone(), shutdown };
     tokio::select! {
         biased;
         () = connection.serve_socket(socket, tls) => {}
-        never = acknowledgements => match never {},
+        never = packet_reports => match never {},
     }
 }
 

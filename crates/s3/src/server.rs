@@ -15,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::admin_handler::AdminHandler;
-use crate::connection::liveness::enable_keepalive;
 use crate::connection::{ConnectionSlots, ReceiveBuffer};
 use crate::http_server::serve_client;
 use crate::isolation::IsolationMonitor;
@@ -51,7 +50,6 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
     ReceiveBuffer::Configured.configure_listener(&socket, config)?;
     // Ends a response whose client has stopped reading or is unreachable.
     socket.set_tcp_user_timeout(Some(config.idle_timeout))?;
-    enable_keepalive(&socket)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     TcpListener::from_std(socket.into())

@@ -26,7 +26,7 @@ impl Request {
         self.get_gateway().start_watching(&self.watch, self.target.clone(), upload);
         // A Complete can take minutes, and its refusal can fail a whole upload.
         if matches!(operation, CompleteMultipartUpload) {
-            *connection.completion_watch.lock() = Arc::downgrade(&self.watch);
+            connection.completion_watch.send_replace(Arc::downgrade(&self.watch));
         }
     }
 

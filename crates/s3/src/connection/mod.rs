@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use barrow_gateway::RequestWatch;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::slots::Slot;
@@ -42,7 +43,7 @@ pub(crate) struct ConnectionState {
     /// Set once the TLS session needs new keys, which only a new connection can give it.
     pub needs_new_keys: AtomicBool,
     /// Belongs to the running request, if that is a Complete.
-    pub completion_watch: Mutex<Weak<RequestWatch>>,
+    pub completion_watch: watch::Sender<Weak<RequestWatch>>,
     /// Keeps a stopping node running during a GetObject. The response body cannot own it, because
     /// hyper drops that while it still buffers the last bytes.
     pub drain_token: Mutex<Option<TaskTrackerToken>>,

@@ -95,6 +95,9 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
         request.require_right(&request.target, Right::Delete)?;
     }
     let (objects, is_quiet) = parse_deletions(&payload.read_document(&request).await?)?;
+    request
+        .watch
+        .record_listed_keys(objects.iter().map(|object| ObjectKey::new(bucket, &object.key)));
     // After an early 200 only single keys can fail.
     request.get_bucket().await?;
     let reads_result = request.profile.reads_deletion_errors;

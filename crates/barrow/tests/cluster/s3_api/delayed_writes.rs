@@ -299,3 +299,27 @@ async fn delayed_creation_revives_no_bucket_while_another_set_is_down() -> Resul
     assert_eq!(client.send_once(&head).await?.status, 404);
     Ok(())
 }
+
+#[tokio::test]
+async fn outage_of_an_unrelated_set_interrupts_no_bulk_deletion() -> Result<()> {
+    let site = Site::start().await?;
+    let (cluster, nodes) = (&site.cluster, site.list_nodes(LOST_SET));
+    let client = cluster.create_node_client(nodes[0]);
+    cluster.kill_nodes(site.list_nodes(SetId(0))[..4].to_vec()).await?;
+    for node in nodes {
+        // Each deletion then outlasts the 1 s after which a missing quorum interrupts it.
+        cluster.set_fault(&cluster.nodes[node].disks[0].id, "--sync-time 1200ms").await?;
+    }
+    let keys = std::cell::RefCell::new(site.list_keys(LOST_SET));
+    repeat_until_conclusive("a slow deletion counts as concurrent", async || {
+        let key = keys.borrow_mut().next().expect("the iterator is infinite");
+        let put = Request::for_object(Method::PUT, &site.bucket, &key).with_body("frame");
+        client.send(&put.with_signing_time(SystemTime::now() + Duration::from_mins(5))).await?;
+        let document = format!("<Delete><Object><Key>{key}</Key></Object></Delete>");
+        let request = Request::new(Method::POST, format!("/{}", site.bucket));
+        client.send_once(&request.with_query("delete", "").with_body(document)).await?;
+        let head = Request::for_object(Method::HEAD, &site.bucket, &key);
+        Ok(client.send_once(&head).await?.status == 404)
+    })
+    .await
+}
