@@ -73,7 +73,9 @@ def test_deleted_master_is_exported_and_copied_back_beside_a_later_write():
         contents[replaced_key] = b"later"
         upload_master(s3, "plain", replaced_key, b"later")
 
-        site.run_commands(read_blocks("runbook.md#salvage-old-disks")[0], {"sdm": f"sdb{number}"}, host)
+        site.run_commands(
+            read_blocks("runbook.md#salvage-old-disks")[0], {"sdm": f"sdb{number}"}, host
+        )
         directory = site.get_machine(host).relative_to(site.workstation) / "mnt/old1"
         export, listing, copy = read_blocks("runbook.md#export-old-versions")
         site.run_commands(export, {"barrow": "echo y | barrow", "/mnt/old1": str(directory)})
