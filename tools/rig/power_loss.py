@@ -14,6 +14,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import signal
 import sys
 import threading
@@ -144,7 +145,7 @@ def check_shard_files(load: Load, disks: list[HardDisk]) -> None:
         for disk in disks:
             paths = disk.mount_point.glob(f"uploads/{register[:2]}/{register}-*/*.shard")
             names = {path.stem for path in paths if path.stat().st_size > PART_SIZE // 8}
-            counts.update((upload.key, name.split("-")[5]) for name in names)
+            counts.update((upload.key, re.split("[-+]", name)[5]) for name in names)
         for number, body in upload.parts.items():
             if (count := counts[upload.key, compute_md5(body)]) < WRITE_QUORUM:
                 raise Violation(f"part {number} of {upload.key} has {count} shard files")

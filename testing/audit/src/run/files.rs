@@ -30,7 +30,7 @@ pub struct ShardFile {
 impl ShardFile {
     pub fn from_entry(entry: &DirEntry) -> Option<Self> {
         let name = entry.file_name().into_string().ok()?;
-        let fields: Vec<_> = name.strip_suffix(".shard")?.split('-').collect();
+        let fields: Vec<_> = name.strip_suffix(".shard")?.split(['-', '+']).collect();
         let attempt_id = u64::from_str_radix(fields.get(2)?, 16).ok()?;
         Some(Self { path: entry.path(), attempt_id, md5: fields.get(5)?.to_string() })
     }
