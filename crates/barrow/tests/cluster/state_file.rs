@@ -14,7 +14,7 @@ use crate::repair::wait_for_status;
 use crate::salvage::replace_disks;
 use crate::{BUCKET, KIB, start_cluster};
 
-fn list_state_files(cluster: &Cluster) -> Result<Vec<PathBuf>> {
+pub fn list_state_files(cluster: &Cluster) -> Result<Vec<PathBuf>> {
     let entries = fs::read_dir(cluster.config_path.with_file_name(""))?;
     let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "state"));

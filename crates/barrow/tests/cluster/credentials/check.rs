@@ -113,6 +113,7 @@ async fn misspelled_rack_is_refused_only_until_it_is_stored() -> Result<()> {
     let nodes = 0..cluster.nodes.len();
     cluster.kill_nodes(nodes.clone()).await?;
     cluster.list_disks().iter().try_for_each(|disk| disk.wipe_files())?;
+    crate::state_file::list_state_files(&cluster)?.iter().try_for_each(fs::remove_file)?;
     let mut text = fs::read_to_string(&cluster.config_path)?;
     for (index, rack) in ["a", "A", "b", "c", "d", "e"].iter().enumerate() {
         let line = format!("name = \"node{index}\"");

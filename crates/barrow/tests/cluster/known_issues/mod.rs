@@ -1,4 +1,4 @@
-//! One test for each known issue of the README. Each asserts the promised behavior and is expected to
+//! One test for each case in `docs/known-issues.md`. Each asserts the promised behavior and is expected to
 //! fail.
 //!
 //! A test has `#[should_panic(expected = "known issue")]`, and only its last assertion has that text.
