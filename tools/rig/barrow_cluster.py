@@ -14,6 +14,7 @@ REPORTED_METRIC_PREFIXES = (
     "published_objects_total",
     "disk_exclusions_total",
     "disk_fsync_group",
+    "hints_",
     "write_dropped",
     "write_skipped",
     "write_hedged",

@@ -107,6 +107,10 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<MaintainedReplica, ListSuspectedFiles>();
     router.add_disk_call::<MaintainedReplica, ReadCoordinatorState>();
 
+    router.add_disk_call::<Replica, OfferHints>();
+    router.add_stream_call::<Replica, WriteHint>();
+    router.add_disk_call::<Replica, AwaitHints>();
+
     router.add_disk_call::<Replica, CancelShard>();
     router.add_stream_call::<Replica, WriteShard>();
     router.add_disk_call::<Replica, StoreRecord>();

@@ -9,6 +9,7 @@
 //! | `catch_up` | Brings the disk up to date before it votes, and keeps it so |
 //! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
 //! | `shard_copy` | Copies a shard from the disk that had the member before a move |
+//! | `hints` | Paces and stores the shards that gateways have kept for this disk |
 //! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
 //! | `proposer_queues` | Orders the proposers of a contended register |
 //! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
@@ -21,6 +22,7 @@ mod checks;
 mod claims;
 mod deletion;
 mod handler;
+mod hints;
 mod index_scan;
 mod manifests;
 mod monitor;

@@ -25,6 +25,7 @@ impl DiskHandler<ClaimShard> for Replica {
         let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
         if inventory.in_progress.contains(&(part.number, part.version))
             || upload.list_registers().into_iter().any(is_unrecorded)
+            || self.hint_offers.lock().expects_hint(upload, part.number)
         {
             return Ok(Claim::Busy);
         }
@@ -51,6 +52,25 @@ impl DiskHandler<LinkRetiredShard> for Replica {
 /// Ends the stream of a paused sender, which would keep others from rebuilding the shard.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Returns the next payload of a shard that lacks `remaining_length` bytes, or `None` once it is whole.
+pub(crate) async fn receive_shard_chunk(
+    stream: &mut Stream,
+    remaining_length: &mut u64,
+) -> DiskResult<Option<Bytes>> {
+    if *remaining_length == 0 {
+        return Ok(None);
+    }
+    match timeout(RECEIVE_TIMEOUT, stream.receiver.receive_frame()).await {
+        Ok(Ok(Some(frame))) if frame.payload.len() as u64 <= *remaining_length => {
+            *remaining_length -= frame.payload.len() as u64;
+            Ok(Some(frame.payload))
+        }
+        _ => Err(DiskError::InvalidArgument(format!(
+            "the stream does not have the last {remaining_length} bytes of the shard"
+        ))),
+    }
+}
+
 impl Replica {
     async fn receive_rebuilt_shard(
         &self,
@@ -73,20 +93,12 @@ impl Replica {
             purpose,
         )?;
         self.claims.release_claim(upload, part.number);
-        let mut length = 0;
-        while length < expected_length
-            && let Ok(Ok(Some(frame))) =
-                timeout(RECEIVE_TIMEOUT, stream.receiver.receive_frame()).await
-        {
-            length += frame.payload.len() as u64;
-            writer.append(frame.payload).await?;
-        }
-        if length != expected_length {
-            let argument = format!("shard length {length}, expected {expected_length}");
-            return Err(DiskError::InvalidArgument(argument));
+        let mut remaining_length = expected_length;
+        while let Some(chunk) = receive_shard_chunk(stream, &mut remaining_length).await? {
+            writer.append(chunk).await?;
         }
         writer.stage(part.clone()).await?.commit().await?;
-        self.repair_listener.record_rebuilt_shard(upload, length);
+        self.repair_listener.record_rebuilt_shard(upload, expected_length);
         Ok(())
     }
 }

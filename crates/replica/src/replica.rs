@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::active_uploads::ActiveUploads;
+use crate::hints::offers::HintOffers;
 use crate::proposer_queues::ProposerQueues;
 use crate::read_limits::ReadLimits;
 use crate::shard_copy::FormerDisks;
@@ -51,6 +52,7 @@ pub struct Replica {
     /// The client shards that the disk is receiving.
     pub incoming_shards: Mutex<BTreeMap<PartVersion, IncomingShard>>,
     pub claims: Claims,
+    pub hint_offers: Mutex<HintOffers>,
     pub proposer_queues: ProposerQueues,
     pub read_limits: ReadLimits,
     /// Deletions that are waiting for a grace period or for leases.
@@ -81,6 +83,7 @@ impl Replica {
             hedging: DiskHedging::default(),
             incoming_shards: Mutex::default(),
             claims: Claims::default(),
+            hint_offers: Mutex::default(),
             proposer_queues: ProposerQueues::default(),
             read_limits: ReadLimits::default(),
             pending_deletions: Mutex::default(),

@@ -11,6 +11,7 @@
 //! | `versions` | The registers of noncurrent versions |
 //! | `expiries` | Cancels the expiries of a removed lifecycle rule |
 //! | `write` | One attempt to write a part, and the resolution of all attempts |
+//! | `hints` | The shards that a member has missed, until they are delivered |
 //! | `read` | Byte ranges from any 8 members |
 //! | `rebuild` | Shards from 8 others |
 //! | `resources` | The memory budgets, caches and locks that all sets of a node share |
@@ -25,6 +26,7 @@ mod directories;
 mod error;
 mod expiries;
 mod health;
+mod hints;
 mod nodes;
 mod peer_clocks;
 mod read;

@@ -34,6 +34,8 @@ impl Feature {
     pub const QUOTAS: Self = Self { first_version: 5 };
     /// Access keys may be cluster records.
     pub const CREATED_KEYS: Self = Self { first_version: 5 };
+    /// Gateways keep the shards that a disk misses, and deliver them later.
+    pub const HINTS: Self = Self { first_version: 5 };
     /// A record or part may have [optional fields](crate::optional_fields).
     pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
     /// No node merges old records into live keys, and only admin keys can use the export bucket.

@@ -5,6 +5,7 @@ mod audit_marker;
 mod credential_audit;
 mod descriptors;
 mod drain;
+mod memory;
 mod old_peers;
 pub mod preparation;
 mod reload;
@@ -80,8 +81,9 @@ pub async fn run_server(
     }
     let mut stop_signals = StopSignals::new()?;
     let hangups = signal(SignalKind::hangup())?;
-    let config = arguments.config.load_config()?;
+    let mut config = arguments.config.load_config()?;
     let node_id = find_node(&config, &arguments.node)?;
+    config.store.write.node_memory_bytes = memory::measure_node_memory(&config, node_id);
     old_peers::check_peer_releases(&config, node_id).await?;
     // Binding comes first, so that a second process for the same node never opens its disks.
     let (credentials, listeners) = prepare_node(&config, node_id)?;

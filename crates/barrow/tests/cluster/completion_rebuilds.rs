@@ -27,6 +27,9 @@ async fn prepare_rebuilds(
         let parts = client.upload_parts(&upload, content, part_size, 4).await?;
         uploads.push((upload, parts));
     }
+    // The gateway's hints would make the rebuilds unnecessary.
+    cluster.kill_node(0).await?;
+    cluster.start_node(0).await?;
     cluster.start_node(9).await?;
     let (disk, fault) = (&cluster.list_disks()[9].id, &format!("--bandwidth {bandwidth}"));
     wait_until("the disk is slow", || async { Ok(cluster.set_fault(disk, fault).await.is_ok()) })

@@ -18,6 +18,7 @@ mod flow_control;
 mod full_disks;
 mod full_reset;
 mod garbage;
+mod hints;
 mod integrity;
 mod isolation;
 mod known_issues;

@@ -6,13 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_disk::IoClass;
+use barrow_protocol::messages::HINT_OFFER_INTERVAL;
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Rebuild, Retry};
+use barrow_types::version::Feature;
 use barrow_types::{Manifest, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch};
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
@@ -25,6 +27,9 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
+/// How long Complete waits for the hints of healthy members that its quorum does not need. It exceeds
+/// the write delay of a saturated disk. Repair makes a member a holder if its hints arrive later.
+const OPTIONAL_HINT_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
@@ -34,6 +39,7 @@ pub struct HolderSearch<'a> {
     /// These limit each kind of [`RoundFailure`] since the last round that made progress.
     member_retry: Option<Retry>,
     source_retry: Option<Retry>,
+    optional_hint_deadline: Instant,
 }
 
 /// Each variant has the error to report if no later round succeeds.
@@ -52,6 +58,7 @@ impl<'a> HolderSearch<'a> {
             failed_members: MemberSet::EMPTY,
             member_retry: None,
             source_retry: None,
+            optional_hint_deadline: Instant::now() + OPTIONAL_HINT_TIMEOUT,
         }
     }
 
@@ -65,6 +72,9 @@ impl<'a> HolderSearch<'a> {
     ) -> Result<Option<StoredManifest>, StoreError> {
         check_parts_not_lost(parts, respondents)?;
         let (candidates, is_obsolete) = (self.choose_candidates(parts, respondents), &false.into());
+        if self.wait_for_hints(parts, respondents, candidates).await {
+            return Ok(None);
+        }
         let result = tokio::select! {
             biased;
             result = self.store_on_candidates(manifest, parts, respondents, candidates, is_obsolete) => result,
@@ -92,6 +102,38 @@ impl<'a> HolderSearch<'a> {
             }
         };
         retry.wait_for_next_attempt(error).await.map(|()| None)
+    }
+
+    /// Waits up to [`REVIEW_INTERVAL`] for the hints of `candidates`, and briefly for those of other
+    /// healthy `respondents`. Returns whether any were expected, which makes `parts` obsolete.
+    async fn wait_for_hints(
+        &self,
+        parts: &[ResolvedPart],
+        respondents: MemberSet,
+        candidates: MemberSet,
+    ) -> bool {
+        let (set, started_at) = (&self.key.set, Instant::now());
+        let select_missing =
+            |members, part: &ResolvedPart| members | part.select_missing(respondents);
+        let mut awaited = parts.iter().fold(MemberSet::EMPTY, select_missing);
+        let mut has_waited = false;
+        while set.has_feature(Feature::HINTS) && started_at.elapsed() < REVIEW_INTERVAL {
+            let health = set.get_health();
+            let optional = match Instant::now() < self.optional_hint_deadline {
+                true => respondents - health.slow - health.failed,
+                false => MemberSet::EMPTY,
+            };
+            awaited = set
+                .expedite_hints(self.upload, awaited & (candidates | optional), candidates)
+                .await;
+            if awaited.is_empty() {
+                break;
+            }
+            mark_rare_branch!("Complete waits for hints");
+            has_waited = true;
+            sleep(HINT_OFFER_INTERVAL).await;
+        }
+        has_waited
     }
 
     /// Returns whether the next round would have to rebuild a shard of `parts`.

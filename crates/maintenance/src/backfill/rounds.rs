@@ -151,19 +151,20 @@ impl<'a> BackfillRound<'a> {
             if Instant::now() >= self.deadline {
                 return None;
             }
-            Some(self.rebuild_shards(upload, part, targets, class).await)
+            self.rebuild_shards(upload, part, targets, class).await.transpose()
         };
         let results = stream::iter(0..parts.len()).map(rebuild_part).buffer_unordered(concurrency);
         results.collect::<Vec<_>>().await.into_iter().flatten().reduce(Result::or)
     }
 
+    /// Returns `None` if every target expects its shard from elsewhere, as from a hint.
     async fn rebuild_shards(
         &self,
         upload: UploadRef,
         ResolvedPart { info, holders, .. }: &ResolvedPart,
         targets: MemberSet,
         class: IoClass,
-    ) -> Result<(), String> {
+    ) -> Result<Option<()>, String> {
         let number = info.number;
         let rebuild = Rebuild::new(upload, info, *holders, targets, class);
         let outcome = self
@@ -180,7 +181,7 @@ impl<'a> BackfillRound<'a> {
         }
         metrics::counter!("barrow_backfill_rebuilt_shards_total")
             .increment(outcome.rebuilt.len() as u64);
-        Ok(())
+        Ok((outcome.busy != targets).then_some(()))
     }
 }
 

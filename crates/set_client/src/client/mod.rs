@@ -108,6 +108,10 @@ impl SetClient {
         }))
     }
 
+    pub(crate) fn get_local_node(&self) -> barrow_types::NodeId {
+        self.nodes.local_node
+    }
+
     /// Returns whether `member` is a disk of this node.
     pub(crate) fn is_local(&self, member: MemberIndex) -> bool {
         self.get_disk(member).node == self.nodes.local_node

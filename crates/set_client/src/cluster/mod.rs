@@ -197,9 +197,14 @@ impl Cluster {
         replies.filter_map(|(node, reply)| Some((node, reply.err()?))).collect()
     }
 
-    /// Waits until no shard of a part that this node has acknowledged is still being written.
+    /// Waits until no shard of a part that this node has acknowledged is still being written, or is
+    /// a hint for a healthy member. The node must be about to stop.
     pub async fn finish_background_writes(&self) {
+        self.resources.hints.start_draining();
         self.resources.background_writes.closed().await;
+        while self.resources.hints.has_deliverable_hints() {
+            tokio::time::sleep(barrow_protocol::messages::HINT_OFFER_INTERVAL).await;
+        }
     }
 
     pub fn get_emptied_keys(&self) -> &EmptiedKeys {

@@ -8,7 +8,7 @@
 pub(crate) mod latencies;
 pub(crate) mod selection;
 
-use barrow_types::{MemberSet, SET_SIZE};
+use barrow_types::{MemberIndex, MemberSet, SET_SIZE};
 
 /// This node's current health of a set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,6 +20,10 @@ pub struct SetHealth {
 }
 
 impl SetHealth {
+    pub(crate) fn is_healthy(self, member: MemberIndex) -> bool {
+        !(self.slow | self.failed).contains(member)
+    }
+
     /// Returns the health in which every member outside `members` is healthy.
     pub(crate) fn restrict_to(self, members: MemberSet) -> Self {
         Self { slow: self.slow & members, failed: self.failed & members }

@@ -74,7 +74,7 @@ impl SetLoad {
 }
 
 /// Returns a number between 0 and 1 that is uniform over uploads, and independent between members.
-fn compute_affinity(upload: UploadId, member: MemberIndex) -> f64 {
+pub(crate) fn compute_affinity(upload: UploadId, member: MemberIndex) -> f64 {
     let mut generator = fastrand::Rng::with_seed(upload.nonce).fork();
     std::iter::repeat_with(|| generator.f64()).nth(member).expect("the iterator is infinite")
 }

@@ -9,13 +9,12 @@ pub(crate) mod rebuild_budget;
 pub(crate) mod straggler_budget;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
 use barrow_types::{DiskId, MemberSet, NodeId, PartNumber, SetId, UploadRef};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce, watch};
+use tokio::sync::{SetOnce, watch};
 
 use self::emptied_keys::EmptiedKeys;
 use self::manifest_cache::ManifestCache;
@@ -24,13 +23,15 @@ use self::proposer_locks::ProposerLocks;
 use self::read_budget::ReadBudget;
 use self::rebuild_budget::RebuildBudget;
 use self::straggler_budget::StragglerBudget;
+use crate::hints::store::HintStore;
 use crate::read::verification::StripeCrcs;
 use crate::rebuild::diagnosis::DecodingFailure;
 use crate::register::contention::BallotClock;
 use crate::register::queue::ContendedRegisters;
 
-/// Has room for 10 parts of 64 MiB.
-pub(crate) const HISTORY_BUDGET_BYTES: usize = 1 << 30;
+/// The streams that lag behind their part get an eighth of `write.straggler_budget`, up to this size.
+/// Hints and the shards that running attempts retain get the rest.
+const MAX_STREAM_BUDGET_BYTES: u64 = 256 << 20;
 
 pub struct Resources {
     /// Until it is set, any client may be that of a retired generation, and so sends no call.
@@ -47,8 +48,7 @@ pub struct Resources {
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
-    /// Has a permit for each byte that attempts may keep of their frames.
-    pub history_budget: Arc<Semaphore>,
+    pub hints: HintStore,
     pub read_budget: ReadBudget,
     pub rebuild_budget: RebuildBudget,
     pub stripe_crcs: PartTasks<StripeCrcs>,
@@ -65,6 +65,8 @@ pub struct Resources {
 
 impl Resources {
     pub fn new(config: &StoreConfig) -> Self {
+        let budget_bytes = config.write.get_straggler_budget_bytes();
+        let stream_budget_bytes = (budget_bytes / 8).min(MAX_STREAM_BUDGET_BYTES);
         Self {
             retirements_loaded: SetOnce::new(),
             pending_sets: Mutex::default(),
@@ -73,10 +75,10 @@ impl Resources {
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
             contended_registers: ContendedRegisters::default(),
-            budget: StragglerBudget::new(config.write.straggler_budget.as_u64()),
+            budget: StragglerBudget::new(stream_budget_bytes),
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),
-            history_budget: Semaphore::new(HISTORY_BUDGET_BYTES).into(),
+            hints: HintStore::new(budget_bytes - stream_budget_bytes),
             read_budget: ReadBudget::default(),
             rebuild_budget: RebuildBudget::default(),
             stripe_crcs: PartTasks::default(),

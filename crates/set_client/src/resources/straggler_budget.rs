@@ -6,6 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use metrics::{Gauge, gauge};
 
+/// Each stream that outlives its request has a connection and a file.
+const MAX_STREAM_COUNT: u64 = 1024;
+
 pub struct StragglerBudget {
     limit_bytes: u64,
     usage: Arc<Usage>,
@@ -26,6 +29,11 @@ impl StragglerBudget {
     pub fn new(limit_bytes: u64) -> Self {
         let gauge = gauge!("barrow_write_straggler_bytes");
         Self { limit_bytes, usage: Arc::new(Usage { reserved_bytes: AtomicU64::new(0), gauge }) }
+    }
+
+    /// Returns the charge for a stream that outlives its request, apart from its frames.
+    pub(crate) fn get_stream_cost(&self) -> u64 {
+        self.limit_bytes.div_ceil(MAX_STREAM_COUNT)
     }
 
     pub(crate) fn is_half_used(&self) -> bool {

@@ -63,19 +63,22 @@ impl SetClient {
             drop((fanout, segments));
             return Err(ordering.refuse_attempt().await);
         }
-        let commit = if is_replacement {
+        if is_replacement {
             // Until 9 shards are staged, a failure is still definite.
-            fanout.queue_frames(Command::Stage(part), segments);
+            fanout.queue_frames(Command::Stage(part.clone()), segments);
             fanout.wait_for_quorum(|fanout| fanout.states.staged).await?;
             permit.record_commit();
             fanout.queue_frames(Command::Commit, ShardSegments::default());
-            finish_commit(fanout).await?
+            let Commit { receipts, hint_trigger, .. } = finish_commit(fanout).await?;
+            let attempt = ordering.mark_attempt(receipts).await?;
+            _ = hint_trigger.send(part);
+            Ok(attempt)
         } else {
             permit.record_commit();
             fanout.queue_frames(Command::StageAndCommit(part.clone()), segments);
-            self.finish_first_commit(fanout, part, permit.clone()).await?
-        };
-        ordering.mark_attempt(commit.receipts).await
+            let receipts = self.finish_first_commit(fanout, part, permit.clone()).await?;
+            ordering.mark_attempt(receipts).await
+        }
     }
 
     /// Stores `body` as part 1 of an upload that no other request writes to. There is no version
@@ -100,7 +103,7 @@ impl SetClient {
         let encoder = self.send_chunks(&mut fanout, body).await?;
         let (info, segments) = self.finish_body(&mut fanout, body, encoder).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
-        let Commit { receipts, pending } = finish_commit(fanout).await?;
+        let Commit { receipts, pending, .. } = finish_commit(fanout).await?;
         Ok(ResolvedPart::new(info, receipts.members, pending))
     }
 

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::fanout::Fanout;
+use super::fanout::{Fanout, Stragglers};
 use super::sender::ShardSender;
 use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::SetClient;
@@ -24,14 +24,17 @@ pub(super) struct Commit {
     pub receipts: CommitReceipts,
     /// The members that still write their shard.
     pub pending: MemberSet,
+    /// See [`Stragglers::hint_trigger`].
+    pub hint_trigger: oneshot::Sender<PartInfo>,
 }
 
 /// Waits for 9 commits, and lets the other streams finish in the background.
 pub(super) async fn finish_commit(mut fanout: Fanout) -> Result<Commit, StoreError> {
     fanout.wait_for_quorum(|fanout| fanout.states.committed).await?;
     let starts = fanout.states.starts.clone();
-    let (members, pending) = fanout.release_stragglers().await;
-    Ok(Commit { receipts: CommitReceipts { members, starts }, pending })
+    let Stragglers { committed: members, pending, hint_trigger } =
+        fanout.release_stragglers().await;
+    Ok(Commit { receipts: CommitReceipts { members, starts }, pending, hint_trigger })
 }
 
 impl SetClient {
@@ -42,15 +45,18 @@ impl SetClient {
         fanout: Fanout,
         part: PartInfo,
         permit: Arc<Permit>,
-    ) -> Result<Commit, StoreError> {
+    ) -> Result<CommitReceipts, StoreError> {
         let (set, target) = (self.clone(), fanout.states.target);
         let drain_guard = self.resources.background_writes.subscribe();
         let (sender, receiver) = oneshot::channel();
         self.environment.spawn_task(async move {
-            let mut result = finish_commit(fanout).await;
-            if let Ok(commit) = &result {
-                result = set.store_marker(target, part, &commit.receipts).await.and(result);
-            }
+            let commit_and_mark = async {
+                let Commit { receipts, hint_trigger, .. } = finish_commit(fanout).await?;
+                set.store_marker(target, part.clone(), &receipts).await?;
+                _ = hint_trigger.send(part);
+                Ok(receipts)
+            };
+            let result = commit_and_mark.await;
             drop((permit, drain_guard));
             if sender.send(result).is_err() {
                 mark_rare_branch!("a part commits after its client has left");

@@ -1,17 +1,20 @@
 //! The 12 shard streams of one attempt. [`StreamStates`] makes the decisions about them.
 //!
 //! The attempt proceeds at the pace of its ninth fastest stream. A slower stream continues under
-//! the node's straggler budget. When the budget is used up, the attempt waits for it instead,
-//! because a dropped shard costs 8 reads to rebuild. Only a stream to a disk that is slow or has
-//! failed is ever dropped.
+//! the node's straggler budget. When the budget is used up, the attempt waits for it instead. Only a
+//! stream to a disk that is slow or has failed is ever dropped.
 //!
-//! A *standby* stream queues its frames under that budget, and sends them only if the quorum comes
-//! to need its disk. Until then it costs the disk nothing. An attempt with standby streams also keeps
-//! its frames, so that such a stream can follow one that has failed.
+//! The shard of an unhealthy member that does not commit becomes a [hint](crate::hints). So does that
+//! of any other member, if the attempt has retained all of its frames.
+//!
+//! A *standby* stream queues its frames under the straggler budget, and sends them only if the quorum
+//! comes to need its disk. Until then it costs the disk nothing. With retained frames, such a stream
+//! can also follow one that has failed.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::time::Duration;
 use std::{array, mem};
 
 use barrow_admission::Permit;
@@ -19,25 +22,35 @@ use barrow_disk::DiskError;
 use barrow_erasure::{ShardSegment, ShardSegments};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CancelShard, Command, ShardTarget};
-use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
+use barrow_protocol::versions::needs_markers;
+use barrow_types::version::Feature;
+use barrow_types::{MemberIndex, MemberSet, PartInfo, SET_SIZE, WRITE_QUORUM};
+use futures::FutureExt;
 use metrics::counter;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::sender::ShardSender;
 use super::streams::{REVIEW_INTERVAL, Review, StreamStates};
 use crate::client::SetClient;
 use crate::error::CallError;
-use crate::resources::HISTORY_BUDGET_BYTES;
+use crate::hints::retention::{HistoryPurpose, RetainedShards, ShardCopy};
 use crate::resources::straggler_budget::StragglerBudget;
 
 /// Returns the members that have reached one step of the attempt.
 type Step = fn(&Fanout) -> MemberSet;
 
-/// The frames after Open, and their share of the node's memory for that.
-struct FrameHistory {
-    frames: Vec<(Command, ShardSegments)>,
-    _memory: OwnedSemaphorePermit,
+/// An attempt retains all of its frames if its disks have this write delay. With a shorter one, a
+/// failure interrupts few shards, the disks have capacity to rebuild them, and the CPU may be the limit.
+const MIN_HISTORY_DELAY: Duration = Duration::from_millis(250);
+
+/// The state of an attempt after 9 commits.
+pub(super) struct Stragglers {
+    pub committed: MemberSet,
+    /// The members that still write their shard.
+    pub pending: MemberSet,
+    /// Takes the part once it has 9 markers, which makes hints of the shards that members miss.
+    pub hint_trigger: oneshot::Sender<PartInfo>,
 }
 
 pub struct Fanout {
@@ -45,7 +58,11 @@ pub struct Fanout {
     pub states: StreamStates,
     /// Present for the unfinished streams.
     senders: [Option<ShardSender>; SET_SIZE],
-    history: Option<FrameHistory>,
+    /// Present from the confirmation of the permit until 9 members have committed.
+    retained: Option<RetainedShards>,
+    /// False for a PutObject, whose missing shards are left to repair.
+    keeps_hints: bool,
+    uses_standby: bool,
     /// Whether the latest reservation failed.
     lacks_budget: bool,
     review_timer: Pin<Box<Sleep>>,
@@ -57,7 +74,9 @@ impl Fanout {
             set: set.clone(),
             states: StreamStates::new(set.id, target, members),
             senders: array::from_fn(|m| members.contains(m).then(|| ShardSender::new(m))),
-            history: None,
+            retained: None,
+            keeps_hints: needs_markers(target.version) && set.has_feature(Feature::HINTS),
+            uses_standby: false,
             lacks_budget: false,
             review_timer: Box::pin(sleep(REVIEW_INTERVAL)),
         }
@@ -79,37 +98,43 @@ impl Fanout {
         self.states.confirm_members(load, permit.get_delay_limit())?;
         self.close_senders();
         permit.record_announcement();
-        let working_count = (self.states.unfinished - load.health.failed).len();
-        if permit.is_retry() || working_count <= WRITE_QUORUM {
+        let is_minimal = (self.states.unfinished - load.health.failed).len() <= WRITE_QUORUM;
+        // The stream of an unhealthy member is likely to fail or to be dropped.
+        let doubtful = !self.states.unfinished | load.health.slow | load.health.failed;
+        let copied = if self.keeps_hints { doubtful } else { MemberSet::EMPTY };
+        let is_busy = self.states.get_median_delay() >= MIN_HISTORY_DELAY;
+        let purpose = if permit.is_retry() {
+            Some(HistoryPurpose::Retry)
+        } else if is_minimal {
+            Some(HistoryPurpose::MinimalQuorum)
+        } else {
+            (self.keeps_hints && is_busy).then_some(HistoryPurpose::Hints)
+        };
+        let store = &self.set.resources.hints;
+        self.retained = Some(RetainedShards::new(store, &self.states.target, purpose, copied));
+        self.uses_standby = permit.is_retry() || is_minimal;
+        if self.uses_standby {
             let members = self.states.add_standby_streams();
             self.create_senders(members, Command::Open);
-            self.history = self.reserve_history(permit.is_retry());
         }
         Ok(())
     }
 
-    /// First attempts leave half of the budget to retries, which may be a client's last attempts.
-    fn reserve_history(&self, is_retry: bool) -> Option<FrameHistory> {
-        let byte_count = u32::try_from(self.states.target.length * SET_SIZE as u64).ok()?;
-        let budget = &self.set.resources.history_budget;
-        let _memory = budget.clone().try_acquire_many_owned(byte_count).ok()?;
-        (is_retry || budget.available_permits() >= HISTORY_BUDGET_BYTES / 2)
-            .then_some(FrameHistory { frames: Vec::new(), _memory })
-    }
-
-    /// Replaces the failed stream of `member` with a standby stream, if the frames were kept.
+    /// Replaces the failed stream of `member` with a standby stream, if the frames were retained.
     fn reopen_stream(&mut self, member: MemberIndex) {
-        let Some(history) = &self.history else { return };
+        let retained = self.retained.as_ref().filter(|_| self.uses_standby);
+        let Some(frames) = retained.and_then(|retained| retained.list_frames(member)) else {
+            return;
+        };
         if self.states.committed.len() >= WRITE_QUORUM
             || self.states.reopen_as_standby(member).is_empty()
         {
             return;
         }
-        let shard_index = self.states.target.version.get_shard_index(member);
         let sender = self.senders[member].insert(ShardSender::new(member));
         sender.queue_frame(Command::Open, ShardSegment::default());
-        for (command, segments) in &history.frames {
-            sender.queue_frame(command.clone(), segments[shard_index].clone());
+        for (command, segment) in frames {
+            sender.queue_frame(command.clone(), segment.clone());
         }
     }
 
@@ -123,8 +148,8 @@ impl Fanout {
     /// Queues `command` on every stream, with that member's shard of `segments`.
     pub(crate) fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
         self.states.restart_timeout();
-        if let Some(history) = &mut self.history {
-            history.frames.push((command.clone(), segments.clone()));
+        if let Some(retained) = &mut self.retained {
+            retained.record_frame(&command, &segments);
         }
         let version = self.states.target.version;
         for (member, sender) in self.senders.iter_mut().enumerate() {
@@ -160,20 +185,48 @@ impl Fanout {
     }
 
     /// After 9 commits, waits until the other streams may outlive the request, and lets them finish
-    /// in the background. Returns the members that have committed, and those that still write.
-    pub(crate) async fn release_stragglers(mut self) -> (MemberSet, MemberSet) {
-        self.history = None;
+    /// in the background.
+    pub(super) async fn release_stragglers(mut self) -> Stragglers {
+        let retained = self.retained.take().filter(|_| self.keeps_hints);
+        let copies = retained.map(|retained| retained.into_copies(!self.states.committed));
+        let copies = copies.unwrap_or_default();
         self.wait_or_drop_streams(|fanout| fanout.reserve_budget(ShardSender::reserve_stream))
             .await;
-        let StreamStates { committed, unfinished, .. } = self.states;
-        if !unfinished.is_empty() {
+        let StreamStates { committed, unfinished: pending, .. } = self.states;
+        let (hint_trigger, marked_part) = oneshot::channel();
+        if !pending.is_empty() || !copies.is_empty() {
             let guard = self.set.resources.background_writes.subscribe();
             self.set.environment.clone().spawn_task(async move {
-                let _guard = guard;
-                self.wait_or_drop_streams(|fanout| fanout.states.unfinished.is_empty()).await;
+                self.finish_stragglers(copies, marked_part).await;
+                drop(guard);
             });
         }
-        (committed, unfinished)
+        Stragglers { committed, pending, hint_trigger }
+    }
+
+    /// Runs the remaining streams, and makes hints of the `copies` whose members do not commit.
+    async fn finish_stragglers(
+        &mut self,
+        mut copies: Vec<ShardCopy>,
+        marked_part: oneshot::Receiver<PartInfo>,
+    ) {
+        let marked_part = marked_part.shared();
+        loop {
+            let StreamStates { committed, unfinished, target, .. } = self.states;
+            copies.retain(|copy| !committed.contains(copy.member));
+            let missed =
+                Vec::from_iter(copies.extract_if(.., |copy| !unfinished.contains(copy.member)));
+            if !missed.is_empty() {
+                let result = self.run_alongside(marked_part.clone()).await;
+                if let Ok(Ok(part)) = result {
+                    self.set.keep_hints(target.upload, &part, missed);
+                }
+            }
+            if unfinished.is_empty() {
+                return;
+            }
+            self.wait_or_drop_streams(|fanout| fanout.states.unfinished != unfinished).await;
+        }
     }
 
     async fn wait_or_drop_streams(&mut self, condition: impl FnMut(&mut Self) -> bool) {

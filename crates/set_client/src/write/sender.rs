@@ -24,9 +24,6 @@ use crate::client::SetClient;
 use crate::error::CallError;
 use crate::resources::straggler_budget::{Reservation, StragglerBudget};
 
-/// What the budget charges for the connection and file of a stream that outlives its request.
-const STREAM_COST_BYTES: u64 = 256 << 10;
-
 struct QueuedFrame {
     command: Command,
     payload: ShardSegment,
@@ -113,7 +110,8 @@ impl ShardSender {
     /// Returns false if it does not fit.
     pub(crate) fn reserve_stream(&mut self, budget: &StragglerBudget) -> bool {
         if self.stream_reservation.is_none() && self.reserve_queue(budget) {
-            self.stream_reservation = budget.reserve_bytes(STREAM_COST_BYTES + self.retained_bytes);
+            self.stream_reservation =
+                budget.reserve_bytes(budget.get_stream_cost() + self.retained_bytes);
         }
         self.stream_reservation.is_some()
     }

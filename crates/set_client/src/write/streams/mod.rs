@@ -11,6 +11,7 @@ use barrow_protocol::messages::{Progress, ShardTarget};
 use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other, may_commit};
 use barrow_types::{MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
+use crate::health::compute_median;
 use crate::health::selection::SetLoad;
 
 /// The time between two calls of [`StreamStates::review_streams`].
@@ -112,6 +113,11 @@ impl StreamStates {
         }
         self.drop_streams(load.health.slow - load.select_members(self.unfinished, upload));
         Ok(())
+    }
+
+    /// Returns the median write delay that the open streams had ahead of them.
+    pub fn get_median_delay(&self) -> Duration {
+        compute_median(self.opened.iter().map(|member| self.delays[member])).unwrap_or_default()
     }
 
     /// Makes the members without a stream standby streams, and returns them.

@@ -1,0 +1,73 @@
+//! The delivery of hints: shards of acknowledged parts that a gateway keeps for a disk that missed
+//! them. All of these messages need [`Feature::HINTS`](barrow_types::version::Feature::HINTS).
+
+use std::time::Duration;
+
+use barrow_disk::STALL_THRESHOLD;
+use barrow_types::{NodeId, PartInfo, PartNumber, UploadRef};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{DiskCall, StreamCall};
+
+/// The mean time between two offers of one gateway to one disk.
+pub const HINT_OFFER_INTERVAL: Duration = Duration::from_millis(200);
+/// Hints never get more of a saturated disk than this.
+pub const MAX_HINT_SHARE_PERCENT: u8 = 50;
+
+/// Tells a disk which hints `gateway` has for it, and asks how many bytes it may send now. It
+/// replaces that gateway's previous offer.
+#[derive(Serialize, Deserialize)]
+pub struct OfferHints {
+    pub gateway: NodeId,
+    /// Includes the hints that are being sent.
+    pub parts: Vec<(UploadRef, Vec<PartNumber>)>,
+    /// The size of the hints that are being sent.
+    pub sending_bytes: u64,
+    /// The share of a saturated disk that the gateway requests for the hints of all gateways.
+    pub share_percent: u8,
+}
+
+/// The gateway may start hints while it has started fewer bytes than the applicable limit.
+#[derive(Default, Serialize, Deserialize)]
+pub struct HintGrant {
+    pub limit_bytes: u64,
+    /// The offered uploads for which a Complete has waited. Their hints go first.
+    pub awaited_uploads: Vec<UploadRef>,
+    /// Replaces `limit_bytes` for the hints of `awaited_uploads`.
+    pub awaited_limit_bytes: u64,
+}
+
+impl DiskCall for OfferHints {
+    const METHOD: &str = "hints.offer";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = HintGrant;
+}
+
+/// Stores the marker and the shard of `part`. Later frames carry the shard's bytes. The reply is
+/// one frame with a [`DiskOutcome`](crate::envelope::DiskOutcome).
+#[derive(Serialize, Deserialize)]
+pub struct WriteHint {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    /// False once the upload is published, because its markers are garbage then.
+    pub is_upload_open: bool,
+}
+
+impl StreamCall for WriteHint {
+    const METHOD: &str = "hints.write";
+}
+
+/// Tells a disk that a Complete waits for the hints of an upload.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitHints {
+    pub upload: UploadRef,
+    /// Whether the Complete's quorum needs this disk, which then gives the hints its largest share.
+    pub is_required: bool,
+}
+
+impl DiskCall for AwaitHints {
+    const METHOD: &str = "hints.await";
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    /// Whether the disk expects more of them.
+    type Reply = bool;
+}

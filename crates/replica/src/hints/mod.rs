@@ -1,0 +1,96 @@
+//! Receives hints: the shards that this disk has missed, and that their gateways have kept.
+
+pub(crate) mod offers;
+
+use std::sync::Arc;
+
+use barrow_disk::{DiskError, DiskResult, IoClass, ShardPurpose};
+use barrow_erasure::PartLayout;
+use barrow_protocol::envelope::DiskOutcome;
+use barrow_protocol::messages::{AwaitHints, HintGrant, OfferHints, WriteHint};
+use barrow_protocol::versions::is_overtaken;
+use barrow_rpc::Stream;
+use barrow_types::encoding::encode_value;
+use bytes::Bytes;
+
+use crate::handler::{DiskHandler, StreamHandler};
+use crate::rebuild::receive_shard_chunk;
+use crate::replica::Replica;
+
+impl DiskHandler<OfferHints> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: OfferHints) -> DiskResult<HintGrant> {
+        // Without a recorded offer, Complete can still rebuild these shards into the reserve.
+        let report = self.disk.get_report();
+        if report.is_full {
+            return Err(DiskError::Full);
+        }
+        Ok(self.hint_offers.lock().record_offer(call, report.into()))
+    }
+}
+
+impl DiskHandler<AwaitHints> for Replica {
+    async fn handle_call(self: &Arc<Self>, call: AwaitHints) -> DiskResult<bool> {
+        Ok(self.hint_offers.lock().await_upload(call.upload, call.is_required))
+    }
+}
+
+impl StreamHandler<WriteHint> for Replica {
+    async fn serve_stream(self: &Arc<Self>, call: WriteHint, _: Bytes, mut stream: Stream) {
+        let (upload, length) = (call.upload, PartLayout::new(call.part.size).get_shard_length());
+        self.hint_offers.lock().receiving_bytes += length;
+        let result = self.receive_hint(call, length, &mut stream).await;
+        self.hint_offers.lock().receiving_bytes -= length;
+        if result.is_ok() {
+            self.hint_offers.lock().record_stored_hint(upload);
+        }
+        let outcome: DiskOutcome<()> = (self.disk.get_report(), result);
+        // If the reply is lost, the gateway sends the hint again.
+        _ = stream.sender.send_frame(encode_value(&outcome), &[]).await;
+    }
+}
+
+impl Replica {
+    /// Succeeds without a write if the disk has the shard, or that of a later body.
+    async fn receive_hint(
+        &self,
+        WriteHint { upload, part, is_upload_open }: WriteHint,
+        length: u64,
+        stream: &mut Stream,
+    ) -> DiskResult<()> {
+        let (meter, _) = self.disk.announce_shard(length);
+        let inventory = self.disk.get_part_inventory(upload, part.number).await?;
+        if inventory.committed.contains(&part) || is_overtaken(&inventory, &part) {
+            return Ok(());
+        }
+        // As for a rebuilt shard, a crash would otherwise leave damage that nothing records.
+        let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
+        if upload.list_registers().into_iter().any(is_unrecorded) {
+            return Err(DiskError::Overloaded);
+        }
+        // The checksums are verified on any transport, because the shard was in memory for long.
+        let (class, purpose) = (IoClass::Client, ShardPurpose::NewData);
+        let mut writer = (self.disk)
+            .create_shard(upload, part.number, part.version, Some(length), class, purpose)?
+            .with_block_verification(length);
+        let mut remaining_length = length;
+        while let Some(chunk) = receive_shard_chunk(stream, &mut remaining_length).await? {
+            let size = chunk.len() as u64;
+            meter.measure_wait(writer.append(chunk)).await?;
+            meter.record_append(size);
+        }
+        // A shard without its marker could hide that the attempt was acknowledged, so the marker is
+        // durable before the shard is committed.
+        let store_marker = async {
+            if is_upload_open && !inventory.markers.contains(&part) {
+                self.disk.commit_marker(upload, part.clone()).await?;
+            }
+            Ok(())
+        };
+        let staging = async { tokio::try_join!(biased; writer.stage(part.clone()), store_marker) };
+        let (staged, ()) = meter.measure_wait(staging).await?;
+        meter.measure_wait(staged.commit()).await?;
+        meter.record_commit();
+        self.repair_listener.record_rebuilt_shard(upload, length);
+        Ok(())
+    }
+}

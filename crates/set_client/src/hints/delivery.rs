@@ -1,0 +1,163 @@
+//! Sends hints to their member. Each member that has hints has one task, which offers them
+//! repeatedly and sends as many as the disk grants.
+
+use std::time::Duration;
+
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{AwaitHints, HINT_OFFER_INTERVAL, WriteHint};
+use barrow_protocol::records::FileRetention;
+use barrow_types::{MemberIndex, MemberSet, PartInfo, UploadRef, mark_rare_branch};
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use super::retention::ShardCopy;
+use super::store::{DeliveryOutcome, Hint, Recipient};
+use crate::client::SetClient;
+use crate::error::CallError;
+
+/// The hints of an upload are discarded this long after its last one. A member that is absent for
+/// longer is likely to be replaced, and then needs all of its shards rebuilt anyway.
+const MAX_HINT_AGE: Duration = Duration::from_mins(30);
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl SetClient {
+    /// Makes hints of `shards`. The attempt `part` must have stored its marker on 9 members.
+    pub(crate) fn keep_hints(&self, upload: UploadRef, part: &PartInfo, shards: Vec<ShardCopy>) {
+        for shard in shards {
+            let (recipient, frames) = (self.get_recipient(shard.member), shard.frames.clone());
+            // The hint replaces the reservations of `shard`.
+            drop(shard);
+            let hint = Hint { upload, part: part.clone(), frames };
+            let is_healthy = self.get_health().is_healthy(recipient.member);
+            if self.resources.hints.insert_hint(recipient, hint, is_healthy) {
+                self.environment.spawn_task(self.clone().offer_hints(recipient));
+            }
+        }
+    }
+
+    /// Tells `members` that a Complete waits for the hints of `upload`, and returns those that
+    /// expect more of them. The Complete's quorum needs the `required` ones.
+    pub async fn expedite_hints(
+        &self,
+        upload: UploadRef,
+        members: MemberSet,
+        required: MemberSet,
+    ) -> MemberSet {
+        let ask_member = |member| async move {
+            let call = AwaitHints { upload, is_required: required.contains(member) };
+            self.call_member(member, &call).await.is_ok_and(|reply| reply.value).then_some(member)
+        };
+        join_all(members.iter().map(ask_member)).await.into_iter().flatten().collect()
+    }
+
+    fn get_recipient(&self, member: MemberIndex) -> Recipient {
+        Recipient { set: self.id, generation: self.generation, member }
+    }
+
+    /// Runs until `recipient` has no hints.
+    async fn offer_hints(self, recipient: Recipient) {
+        let (store, member) = (&self.resources.hints, recipient.member);
+        loop {
+            let health = self.get_health();
+            let max_age = if self.is_retired() { Duration::ZERO } else { MAX_HINT_AGE };
+            // A delivery reads the upload's register, which needs a write quorum.
+            let is_reachable = !health.failed.contains(member) && self.check_known_quorum().is_ok();
+            store.review_queue(recipient, is_reachable && health.is_healthy(member), max_age);
+            let mut is_withdrawn = true;
+            if is_reachable {
+                let offer = store.build_offer(recipient, self.get_local_node());
+                is_withdrawn = offer.parts.is_empty();
+                match self.call_member(member, &offer).await {
+                    Ok(grant) => self
+                        .spawn_deliveries(store.start_deliveries(recipient, &grant.value), member),
+                    // A full disk refuses hints, for example. Draining does not wait for it.
+                    Err(_) => store.review_queue(recipient, false, max_age),
+                }
+            }
+            // The last offer is empty, so that the disk stops expecting hints at once.
+            if is_withdrawn && store.remove_empty_queue(recipient) {
+                return;
+            }
+            // Without jitter, the same gateway would always be the first to find spare capacity.
+            sleep(HINT_OFFER_INTERVAL / 2 + self.environment.generate_jitter(HINT_OFFER_INTERVAL))
+                .await;
+        }
+    }
+
+    fn spawn_deliveries(&self, hints: Vec<Hint>, member: MemberIndex) {
+        for batch in hints.chunk_by(|left, right| left.upload == right.upload) {
+            self.environment.spawn_task(self.clone().deliver_batch(batch.to_vec(), member));
+        }
+    }
+
+    /// Sends those of `hints`, which belong to one upload, that are still needed.
+    async fn deliver_batch(self, hints: Vec<Hint>, member: MemberIndex) {
+        let retention = self.read_retention(hints[0].upload).await;
+        let (set, retention) = (&self, &retention);
+        let deliver_hint = |hint: Hint| async move {
+            let outcome = match retention {
+                Ok(retention) => set.deliver_hint(&hint, member, *retention).await,
+                Err(_) => DeliveryOutcome::Failed,
+            };
+            set.resources.hints.finish_delivery(set.get_recipient(member), &hint, outcome);
+        };
+        join_all(hints.into_iter().map(deliver_hint)).await;
+    }
+
+    async fn deliver_hint(
+        &self,
+        hint: &Hint,
+        member: MemberIndex,
+        retention: FileRetention,
+    ) -> DeliveryOutcome {
+        match self.is_hint_needed(hint, retention).await {
+            Ok(true) => {}
+            Ok(false) => return DeliveryOutcome::Obsolete,
+            Err(_) => return DeliveryOutcome::Failed,
+        }
+        match self.send_hint(hint, member, retention == FileRetention::All).await {
+            Ok(()) => {
+                mark_rare_branch!("a hint is delivered");
+                DeliveryOutcome::Delivered
+            }
+            Err(error) => {
+                let disk = self.get_member_name(member);
+                tracing::debug!(disk, part = hint.part.number, %error, "a hint was not stored");
+                DeliveryOutcome::Failed
+            }
+        }
+    }
+
+    async fn is_hint_needed(
+        &self,
+        hint: &Hint,
+        retention: FileRetention,
+    ) -> Result<bool, StoreError> {
+        Ok(match retention {
+            FileRetention::All => true,
+            FileRetention::Manifest(hash) => {
+                self.load_manifest(hint.upload, hash).await?.parts.contains(&hint.part)
+            }
+            FileRetention::Nothing => false,
+        })
+    }
+
+    async fn send_hint(
+        &self,
+        hint: &Hint,
+        member: MemberIndex,
+        is_upload_open: bool,
+    ) -> Result<(), CallError> {
+        let call = WriteHint { upload: hint.upload, part: hint.part.clone(), is_upload_open };
+        let mut stream = self.open_stream(member, call, &[]).await?;
+        for frame in &hint.frames {
+            let sending = stream.sender.send_frame(Bytes::new(), std::slice::from_ref(frame));
+            // A disk that does not need the shard ends the stream early, and its reply says so.
+            if timeout(SEND_TIMEOUT, sending).await.map_err(|_| CallError::Timeout)?.is_err() {
+                break;
+            }
+        }
+        self.receive_disk_outcome(member, stream).await.map(drop)
+    }
+}

@@ -1,0 +1,179 @@
+//! The hints of one member, and the order in which they are delivered and evicted.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use barrow_protocol::messages::HintGrant;
+use barrow_types::{MemberIndex, PartNumber, PartVersion, UploadRef};
+use tokio::time::Instant;
+
+use super::Hint;
+use crate::health::selection::compute_affinity;
+
+/// A hint is discarded after this many failed deliveries, so that its shard can be rebuilt.
+const MAX_FAILURE_COUNT: u8 = 3;
+/// The hints of further uploads are delivered too, but do not keep their shards from being rebuilt.
+const MAX_OFFERED_UPLOADS: usize = 1024;
+
+/// Orders uploads by their affinity to the member, which is the same on every gateway. A slow member
+/// loses its streams in this order too.
+type UploadKey = (u64, UploadRef);
+
+struct Entry {
+    hint: Hint,
+    charged_bytes: u64,
+    is_sending: bool,
+    failure_count: u8,
+}
+
+struct UploadHints {
+    entries: BTreeMap<(PartNumber, PartVersion), Entry>,
+    extended_at: Instant,
+}
+
+pub struct HintQueue {
+    member: MemberIndex,
+    /// Whether the member is neither slow nor failed.
+    pub is_healthy: bool,
+    /// Since when the member has had hints without interruption.
+    pub created_at: Instant,
+    /// No value is empty.
+    uploads: BTreeMap<UploadKey, UploadHints>,
+    charged_bytes: u64,
+    /// The number of entries that are not being sent.
+    waiting_count: usize,
+    sending_bytes: u64,
+}
+
+impl HintQueue {
+    pub fn new(member: MemberIndex, is_healthy: bool, created_at: Instant) -> Self {
+        Self {
+            member,
+            is_healthy,
+            created_at,
+            uploads: BTreeMap::new(),
+            charged_bytes: 0,
+            waiting_count: 0,
+            sending_bytes: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.uploads.is_empty()
+    }
+
+    pub fn has_waiting_hint(&self) -> bool {
+        self.waiting_count > 0
+    }
+
+    pub fn get_charged_bytes(&self) -> u64 {
+        self.charged_bytes
+    }
+
+    pub fn get_sending_bytes(&self) -> u64 {
+        self.sending_bytes
+    }
+
+    fn build_key(&self, upload: UploadRef) -> UploadKey {
+        // Positive floats have the order of their bits.
+        (compute_affinity(upload.id, self.member).to_bits(), upload)
+    }
+
+    pub fn insert_hint(&mut self, hint: Hint, charged_bytes: u64) {
+        let now = Instant::now();
+        let upload = (self.uploads.entry(self.build_key(hint.upload)))
+            .or_insert(UploadHints { entries: BTreeMap::new(), extended_at: now });
+        upload.extended_at = now;
+        upload.entries.entry((hint.part.number, hint.part.version)).or_insert_with(|| {
+            self.charged_bytes += charged_bytes;
+            self.waiting_count += 1;
+            Entry { hint, charged_bytes, is_sending: false, failure_count: 0 }
+        });
+    }
+
+    /// Removes one waiting hint of the upload with the lowest affinity, if there is one.
+    pub fn evict_hint(&mut self) {
+        let victim = self.uploads.iter().find_map(|(&key, upload)| {
+            let (&attempt, _) = upload.entries.iter().rfind(|(_, entry)| !entry.is_sending)?;
+            Some((key, attempt))
+        });
+        if let Some((key, attempt)) = victim {
+            self.remove_waiting_hint(key, attempt);
+        }
+    }
+
+    /// Removes the waiting hints of uploads that got their last one `max_age` ago or earlier.
+    /// Returns their number.
+    pub fn remove_expired_hints(&mut self, max_age: Duration) -> u64 {
+        let mut expired = Vec::new();
+        for (&key, upload) in &self.uploads {
+            if upload.extended_at.elapsed() >= max_age {
+                let waiting = upload.entries.iter().filter(|(_, entry)| !entry.is_sending);
+                expired.extend(waiting.map(|(&attempt, _)| (key, attempt)));
+            }
+        }
+        expired.iter().for_each(|&(key, attempt)| self.remove_waiting_hint(key, attempt));
+        expired.len() as u64
+    }
+
+    fn remove_waiting_hint(&mut self, key: UploadKey, attempt: (PartNumber, PartVersion)) {
+        let entries = &mut self.uploads.get_mut(&key).expect("the upload has hints").entries;
+        self.charged_bytes -= entries.remove(&attempt).expect("the hint exists").charged_bytes;
+        self.waiting_count -= 1;
+        if entries.is_empty() {
+            self.uploads.remove(&key);
+        }
+    }
+
+    pub fn list_parts(&self) -> Vec<(UploadRef, Vec<PartNumber>)> {
+        let list_numbers =
+            |hints: &UploadHints| hints.entries.keys().map(|&(number, _)| number).collect();
+        let uploads = self.uploads.iter().rev().take(MAX_OFFERED_UPLOADS);
+        uploads.map(|(&(_, upload), hints)| (upload, list_numbers(hints))).collect()
+    }
+
+    /// Marks the hints that `grant` permits as being sent, and returns them grouped by upload.
+    ///
+    /// Awaited uploads go first. A healthy member then gets the oldest upload, which is likely to be
+    /// completed next. A slow one may never get all hints, so it gets those that are evicted last.
+    pub fn start_deliveries(&mut self, grant: &HintGrant) -> Vec<Hint> {
+        let is_awaited = |upload: &UploadRef| grant.awaited_uploads.contains(upload);
+        let mut uploads = Vec::from_iter(self.uploads.iter_mut().rev());
+        uploads.sort_by_cached_key(|((_, upload), _)| {
+            (!is_awaited(upload), self.is_healthy.then_some(upload.id.nonce))
+        });
+        let (mut hints, mut started_bytes) = (Vec::new(), 0);
+        for ((_, upload), upload_hints) in uploads {
+            let limit_bytes =
+                if is_awaited(upload) { grant.awaited_limit_bytes } else { grant.limit_bytes };
+            let mut waiting = upload_hints.entries.values_mut().filter(|entry| !entry.is_sending);
+            while started_bytes < limit_bytes
+                && let Some(entry) = waiting.next()
+            {
+                entry.is_sending = true;
+                started_bytes += entry.charged_bytes;
+                hints.push(entry.hint.clone());
+            }
+        }
+        self.waiting_count -= hints.len();
+        self.sending_bytes += started_bytes;
+        hints
+    }
+
+    /// Returns whether `hint` was removed. Otherwise it waits for another delivery.
+    pub fn finish_delivery(&mut self, hint: &Hint, has_failed: bool) -> bool {
+        let key = self.build_key(hint.upload);
+        let attempt = (hint.part.number, hint.part.version);
+        let entry = self.uploads.get_mut(&key).and_then(|upload| upload.entries.get_mut(&attempt));
+        let entry = entry.expect("a hint stays while it is sent");
+        entry.is_sending = false;
+        entry.failure_count += u8::from(has_failed);
+        self.waiting_count += 1;
+        self.sending_bytes -= entry.charged_bytes;
+        let is_finished = !has_failed || entry.failure_count >= MAX_FAILURE_COUNT;
+        if is_finished {
+            self.remove_waiting_hint(key, attempt);
+        }
+        is_finished
+    }
+}

@@ -1,0 +1,121 @@
+use barrow_protocol::versions::describe_abandonment;
+use barrow_types::{PartNumber, PartVersion, RegisterId, UploadId};
+use tokio::time::advance;
+
+use super::*;
+
+const HINT_BYTES: u64 = 1000;
+
+fn create_recipient(member: MemberIndex) -> Recipient {
+    Recipient { set: SetId(0), generation: SetGeneration(0), member }
+}
+
+fn create_upload(nonce: u64) -> UploadRef {
+    UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce } }
+}
+
+fn insert_hint(store: &HintStore, member: MemberIndex, nonce: u64, number: PartNumber) {
+    let hint = Hint {
+        upload: create_upload(nonce),
+        part: describe_abandonment(number, PartVersion { counter: 1, attempt_id: 1 }),
+        frames: vec![vec![0; HINT_BYTES as usize].into()],
+    };
+    store.insert_hint(create_recipient(member), hint, false);
+}
+
+fn build_offer(store: &HintStore, member: MemberIndex) -> OfferHints {
+    store.build_offer(create_recipient(member), NodeId(0))
+}
+
+fn count_hints(store: &HintStore, member: MemberIndex) -> usize {
+    build_offer(store, member).parts.iter().map(|(_, numbers)| numbers.len()).sum()
+}
+
+fn create_grant(hint_count: u64) -> HintGrant {
+    HintGrant { limit_bytes: hint_count * HINT_BYTES, ..HintGrant::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateways_keep_the_same_whole_uploads_whatever_the_order_of_parts() {
+    let offers = [[1, 2, 3, 4, 5, 6], [4, 6, 1, 5, 3, 2]].map(|nonces| {
+        let store = HintStore::new(20 * HINT_BYTES);
+        for number in 1..=10 {
+            nonces.into_iter().for_each(|nonce| insert_hint(&store, 0, nonce, number));
+        }
+        build_offer(&store, 0).parts
+    });
+    assert_eq!(offers[0], offers[1]);
+    assert_eq!(Vec::from_iter(offers[0].iter().map(|(_, numbers)| numbers.len())), [10, 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_is_unhealthy_for_longest_loses_its_hints_first() {
+    let store = HintStore::new(12 * HINT_BYTES);
+    for member in 0..3 {
+        (1..=4).for_each(|number| insert_hint(&store, member, 1, number));
+        advance(Duration::from_secs(1)).await;
+    }
+    store.review_queue(create_recipient(0), true, Duration::MAX);
+    let _reservation = store.reserve_bytes(5 * HINT_BYTES, 1.0).unwrap();
+    assert_eq!([0, 1, 2].map(|member| count_hints(&store, member)), [4, 0, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reservations_and_running_deliveries_are_never_evicted() {
+    let store = HintStore::new(4 * HINT_BYTES);
+    (1..=2).for_each(|number| insert_hint(&store, 0, 1, number));
+    assert_eq!(store.start_deliveries(create_recipient(0), &create_grant(2)).len(), 2);
+    assert!(store.reserve_bytes(3 * HINT_BYTES, 1.0).is_none());
+    assert!(store.reserve_bytes(2 * HINT_BYTES, 0.25).is_none());
+    let reservation = store.reserve_bytes(2 * HINT_BYTES, 1.0).unwrap();
+    insert_hint(&store, 0, 1, 3);
+    assert_eq!(count_hints(&store, 0), 2);
+    drop(reservation);
+    insert_hint(&store, 0, 1, 3);
+    assert_eq!(count_hints(&store, 0), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaited_upload_goes_first_and_has_its_own_limit() {
+    let store = HintStore::new(100 * HINT_BYTES);
+    (1..=3).for_each(|nonce| (1..=2).for_each(|number| insert_hint(&store, 0, nonce, number)));
+    store.review_queue(create_recipient(0), true, Duration::MAX);
+    let start_deliveries = |grant| {
+        let hints = store.start_deliveries(create_recipient(0), &grant);
+        Vec::from_iter(hints.iter().map(|hint| hint.upload.id.nonce))
+    };
+    let awaited_uploads = vec![create_upload(3)];
+    let grant = HintGrant { limit_bytes: 1, awaited_uploads, awaited_limit_bytes: u64::MAX };
+    assert_eq!(start_deliveries(grant), [3, 3]);
+    assert_eq!(start_deliveries(create_grant(3)), [1, 1, 2]);
+    assert_eq!(build_offer(&store, 0).sending_bytes, 5 * HINT_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hint_ends_after_three_failures_or_at_its_maximum_age() {
+    let (store, recipient) = (HintStore::new(100 * HINT_BYTES), create_recipient(0));
+    (1..=2).for_each(|number| insert_hint(&store, 0, 1, number));
+    for expected_count in [2, 2, 1] {
+        let hints = store.start_deliveries(recipient, &create_grant(1));
+        store.finish_delivery(recipient, &hints[0], DeliveryOutcome::Failed);
+        assert_eq!(count_hints(&store, 0), expected_count);
+    }
+    for is_expired in [false, true] {
+        advance(Duration::from_secs(6)).await;
+        store.review_queue(recipient, false, Duration::from_secs(10));
+        assert_eq!(store.remove_empty_queue(recipient), is_expired);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn share_grows_without_new_faults_and_with_deliverable_hints() {
+    let store = HintStore::new(100 * HINT_BYTES);
+    (1..=75).for_each(|number| insert_hint(&store, 0, 1, number));
+    assert_eq!(build_offer(&store, 0).share_percent, 8);
+    advance(Duration::from_mins(10)).await;
+    assert_eq!(build_offer(&store, 0).share_percent, MAX_HINT_SHARE_PERCENT);
+    insert_hint(&store, 1, 1, 1);
+    assert_eq!(build_offer(&store, 0).share_percent, 8);
+    store.review_queue(create_recipient(0), true, Duration::MAX);
+    assert_eq!(build_offer(&store, 0).share_percent, 25);
+}
