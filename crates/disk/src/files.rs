@@ -28,6 +28,25 @@ pub fn remove_if_present(file_system: &dyn FileSystem, path: &str) -> io::Result
     ignore_error(ErrorKind::NotFound, file_system.remove_file(path)).map(drop)
 }
 
+/// Removes an empty directory or a file, if it is present.
+pub fn remove_entry(file_system: &dyn FileSystem, path: &str) -> io::Result<()> {
+    match file_system.remove_directory(path) {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => {
+            remove_if_present(file_system, path)
+        }
+        result => ignore_error(ErrorKind::NotFound, result).map(drop),
+    }
+}
+
+/// Returns the paths of the entries of `directory`, or none if it is missing or a file.
+pub fn list_paths(file_system: &dyn FileSystem, directory: &str) -> io::Result<Vec<String>> {
+    let names = match file_system.list_directory(directory) {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => None,
+        result => ignore_error(ErrorKind::NotFound, result)?,
+    };
+    Ok(names.iter().flatten().map(|name| format!("{directory}/{name}")).collect())
+}
+
 pub fn create_if_missing(file_system: &dyn FileSystem, directory: &str) -> io::Result<()> {
     ignore_error(ErrorKind::AlreadyExists, file_system.create_directory(directory)).map(drop)
 }

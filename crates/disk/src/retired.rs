@@ -13,7 +13,9 @@ use barrow_buffer::ALIGNMENT;
 use barrow_types::{Incarnation, SetGeneration};
 
 use crate::disk::opening::{ORPHAN_SUFFIX, lock_volume, read_root_record};
-use crate::files::{create_if_missing, create_name_file, ignore_error, remove_if_present};
+use crate::files::{
+    create_if_missing, create_name_file, ignore_error, list_paths, remove_entry, remove_if_present,
+};
 use crate::format::{
     ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
     RETIREMENT_TOKEN_PREFIX, SCRUB_FILE, ShardFooter, TOKEN_PREFIX, UPLOADS_DIRECTORY,
@@ -88,24 +90,22 @@ impl DiskIo {
 
     async fn list_paths(&self, directory: String) -> DiskResult<Vec<String>> {
         self.run_job(IoClass::Metadata, move |file_system| {
-            let names = list_names(file_system, &directory)?;
-            Ok(names.iter().map(|name| format!("{directory}/{name}")).collect())
+            let mut paths = list_paths(file_system, &directory)?;
+            paths.sort_unstable();
+            Ok(paths)
         })
         .await
     }
 
-    /// `directory` must have no subdirectory.
+    /// `directory` must have no subdirectory. It may be a file, such as that of an interrupted probe.
     async fn erase_directory(&self, directory: String) -> DiskResult<()> {
         let mut paths = self.list_paths(directory.clone()).await?;
         paths.sort_by_key(|path| path.ends_with(LABEL_FILE));
         for path in paths {
             self.run_job(IoClass::Repair, move |it| Ok(remove_if_present(it, &path)?)).await?;
         }
-        self.run_job(IoClass::Repair, move |file_system| {
-            Ok(ignore_error(ErrorKind::NotFound, file_system.remove_directory(&directory))
-                .map(drop)?)
-        })
-        .await
+        self.run_job(IoClass::Repair, move |file_system| Ok(remove_entry(file_system, &directory)?))
+            .await
     }
 }
 

@@ -4,12 +4,10 @@
 //! file whose name says so. The files beside a marker are the only ones that Barrow deletes without
 //! a label, so the shards of a disk that has lost its label are safe at a spare's path.
 
-use std::io::{self, ErrorKind};
-
 use barrow_types::{MemberIndex, SetId};
 
 use crate::disk::opening::lock_volume;
-use crate::files::{create_name_file, ignore_error, remove_if_present};
+use crate::files::{create_name_file, list_paths, remove_entry, remove_if_present};
 use crate::format::{
     LABEL_FILE, RETIRED_DIRECTORY, SPARE_MARKER_PREFIX, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, is_root_name,
@@ -170,24 +168,10 @@ pub(crate) fn remove_spare_markers(file_system: &dyn FileSystem) -> DiskResult<(
     Ok(())
 }
 
-/// Returns the paths of the entries of `directory`, or none if it is missing or a file.
-fn list_paths(file_system: &dyn FileSystem, directory: &str) -> io::Result<Vec<String>> {
-    let names = match file_system.list_directory(directory) {
-        Err(error) if error.kind() == ErrorKind::NotADirectory => None,
-        result => ignore_error(ErrorKind::NotFound, result)?,
-    };
-    Ok(names.iter().flatten().map(|name| format!("{directory}/{name}")).collect())
-}
-
 /// Removes a directory without subdirectories, or a file.
 fn erase_directory(file_system: &dyn FileSystem, path: &str) -> DiskResult<()> {
     for file in list_paths(file_system, path)? {
         remove_if_present(file_system, &file)?;
     }
-    match file_system.remove_directory(path) {
-        Err(error) if error.kind() == ErrorKind::NotADirectory => {
-            Ok(remove_if_present(file_system, path)?)
-        }
-        result => Ok(ignore_error(ErrorKind::NotFound, result).map(drop)?),
-    }
+    Ok(remove_entry(file_system, path)?)
 }

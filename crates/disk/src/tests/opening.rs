@@ -28,6 +28,16 @@ async fn disk_stays_blank_until_its_label_is_written() {
 }
 
 #[tokio::test]
+async fn retired_directory_with_the_file_of_a_probe_is_erased() {
+    let root = tempfile::tempdir().unwrap();
+    let io = DiskIo::new(Volume::from_directory(root.path()));
+    fs::create_dir_all(root.path().join("retired/old/uploads")).unwrap();
+    fs::write(root.path().join("retired/old/uploads/probe"), "").unwrap();
+    io.erase_retired_directory("retired/old".to_owned()).await.unwrap();
+    assert_eq!(io.list_retired_directories().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
 async fn directory_with_other_files_is_unknown() {
     let root = tempfile::tempdir().unwrap();
     let io = DiskIo::new(Volume::from_directory(root.path()));
