@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegment};
 use barrow_protocol::messages::{
     Command, CommitReceipts, Progress, ShardReply, ShardTarget, WriteShard,
@@ -79,6 +79,8 @@ impl<'a> Upload<'a> {
         let writes =
             (1..).zip(&parts).map(|(number, part)| upload.store_old_part(number, part, release));
         if join_all(writes).await.contains(&false) {
+            let has_had_faults = workload.world.has_had_faults.get();
+            ensure!(has_had_faults, "a part of upload {} has failed without any fault", upload.id);
             abort_upload(workload, key, upload.id).await;
             return Ok(None);
         }
@@ -110,8 +112,8 @@ impl<'a> Upload<'a> {
         let endpoint = world.get_endpoint(world.choose_node());
         let write = endpoint.process.run_task(async move {
             let set = endpoint.node.gateway.locate_upload(&name, id).await.ok()?.set;
-            let writes = encoder.finish().into_iter().enumerate().map(|(member, shard)| {
-                let upload = UploadRef::new(&name, id);
+            let writes = encoder.finish().into_iter().enumerate().map(|(index, shard)| {
+                let (member, upload) = (part.version.get_member(index), UploadRef::new(&name, id));
                 timeout(SHARD_TIMEOUT, write_shard(&set, member, upload, &part, shard))
             });
             let receipts = join_all(writes).await.into_iter().flatten().flatten();
