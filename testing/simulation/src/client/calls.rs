@@ -49,8 +49,13 @@ impl<T> Reply<T> {
 
 /// Returns whether every later attempt of an invocation gets `error` too.
 fn is_final(error: &StoreError) -> bool {
-    use StoreError::{NoSuchBucket, ObjectLockDisabled, StorageFull};
-    !is_retryable(error) && !matches!(error, NoSuchBucket | ObjectLockDisabled | StorageFull { .. })
+    use StoreError::{NoSuchBucket, ObjectLockDisabled, RetentionUncertain, StorageFull};
+    // `RetentionUncertain` is a 503, because the retention may end within minutes.
+    let can_end = matches!(
+        error,
+        NoSuchBucket | ObjectLockDisabled | RetentionUncertain | StorageFull { .. }
+    );
+    !is_retryable(error) && !can_end
 }
 
 impl Workload<'_> {
