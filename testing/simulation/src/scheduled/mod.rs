@@ -53,7 +53,7 @@ use crate::operations::settings::{Setting, change_setting};
 use crate::run::{prepare_cluster, run_in_world};
 use crate::wait::wait_for_answer;
 use crate::workload::Workload;
-use crate::world::{Disruption, Disruptions, Layout, Parameters, World};
+use crate::world::{Disruption, Disruptions, Layout, Parameters, Random, World};
 
 const LIFECYCLE_DAY: Duration = Duration::from_mins(2);
 const DAY_MS: i64 = 86_400_000;
@@ -78,6 +78,8 @@ fn run_test_with_parameters<T>(
     test: impl AsyncFnOnce(&Workload<'_>) -> Result<T>,
 ) -> Result<T> {
     let adjust = |parameters: &mut Parameters| {
+        // The offset changes the schedule, but not the configuration.
+        *parameters = Parameters::generate(&Random::from_seed(seed));
         parameters.map = Parameters::build_map(layouts[0], layouts.get(1).copied());
         parameters.config = Default::default();
         parameters.config.garbage.sweep_interval = Duration::from_secs(10);
