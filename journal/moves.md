@@ -75,9 +75,42 @@ the map's format and digest are unchanged.
 The target copies shard files while it has no label, and then opens as a blank disk that reuses them. Keeping the source's incarnation would
 save one change of each object's record. It would also need proof that the copy is complete, while the source goes on writing. The blank disk needs no new rule.
 
+One run of a debug build on 8 cores, with 12 idle disks modelled at 180 MB/s and 10 ms per fsync, and 4 masters of 1 GiB in parts of 64 MiB:
+
+| Filling 537 MB | Rate | Target |
+|---|---|---|
+| Drain | 134 MB/s | 175 MB/s |
+| Takeover from a dead disk | 48 MB/s | 72 MB/s |
+
+Both miss. The runs lasted only 4 and 11 s, and neither cause is known. A guess for the drain is that its 8 concurrent shards fall into step with the
+target's fsync groups, so that the source waits. More concurrency costs up to 12 MiB for each shard and drained disk. Ingest during a drain was not measured.
+
+## Adding and removing single nodes
+
+An expansion without sets reuses the whole join protocol. Two assumptions had to go: the first epoch of a map was found as the nodes whose disks
+are *all* in initial sets, which is true of a node without disks; and nodes without moves never asked for any, so a joining node would
+have called only retired disks.
+
+The test that replaces every node found a panic in status. A restarted node knew a move to a node that its map still lacked, and looked up that node's rack.
+
+A removal could live in the configuration alone. Every node would then need the new file before it stopped waiting for the old one, and
+a half-edited site would disagree about isolation. So the move record has it, and the file's `removed` serves only the commands.
+
+## Defects that an independent test found
+
+| Seen | Cause | Change |
+|---|---|---|
+| After `drain` of two nodes that were only down, ListParts omitted an acknowledged part | The command committed the moves of dead disks itself, without the mover's check of open uploads | Both use that check |
+| `delete-lost` deleted an object whose eighth shard was on a node that was only down | After the takeover, no member was silent, so the loss counted as proven | Vacated disks count as possible holders |
+| 4 vacated and 4 rolled-back disks served a superseded body after a power failure | A node kept its own disk's move only in memory | The vacated disk's label stores it |
+| `drain --wait` released a spare, which then got a member | A disk without a member had nothing to wait for | The drain of a spare is refused |
+| A slow disk's long drain kept a failing disk in service | One automatic drain ran at a time | Disks with errors wait only for those of their node |
+| Status announced a takeover that an open upload prevented | Only the mover knew that reason | Status derives it from the set's uploads |
+| `drain --wait` sometimes reported a cancellation | Status combined the nodes' disks with a later or an outdated move record | It uses the record that it read before it asked the nodes |
+
 ## Tests
 
-- 13 cluster tests in `spares`, 6 scheduled simulations, and a final phase of the random seeds in which disks and nodes die under faults and drains.
+- 20 cluster tests in `spares`, 6 scheduled simulations, and a final phase of the random seeds in which disks and nodes die under faults and drains.
 - `choose_survivors` in the simulation asserted that a set is spread evenly over its nodes, which a move can end. It now takes the first 8 disks
   after sorting by the chosen nodes, which is the same choice for an even spread.
 - Two older scheduled tests depend on their seeds, and failed when the mover changed the schedule. Neither was edited.
@@ -85,12 +118,15 @@ save one change of each object's record. It would also need proof that the copy 
   `status_shows_a_holder_that_was_rolled_back_during_the_publication` needs an event that 2 of 180 seeds have, both with and without it.
 - Two faults looked a member's drive up again when they ended, and would have left the old drive impaired for good. They keep the drive now.
 
+A reset counts a disk from `--from` only if its start has the member's latest epoch. Start numbers alone almost suffice, but the target catches up
+from 8 peers, so exactly 3 others can miss its start. With the vacated disk, they would be the 4 databases that a reset trusts.
+
 ## Left to do
 
-- Growth by single nodes: new disks join as spares, members move to them, and the freed disks form a new set. The planner rates fits already, but
+- `create-sets`: members move to surplus spares, and the freed disks form a new set. The planner rates fits already, but
   a set's first disks must come from a record and not from an expansion's nodes.
-- Removing a drained node from the configuration. Node ids are indexes, so it needs a placeholder.
 - The target decodes all missing shards itself, and so reads 8 bytes for each that it writes, over one link.
+- A vacated disk that is read-only cannot store its move. The node's state file could, as it does for retirements.
 - Moves need 9 disks of set 0. If it has exactly 8, only a replacement in the bay helps.
-- `at-risk` and `delete-lost` do not ask vacated disks. They may call an object lost that a silent vacated disk would restore.
+- An open upload's parts cannot be restored from a vacated disk, which is why they block a move.
 - A starting node that reaches no peer adopts the moves in its labels. A label from a generation that the cluster has since forgotten could then spread outdated ones.

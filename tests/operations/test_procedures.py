@@ -139,13 +139,19 @@ def test_spares_are_added_and_a_disk_is_drained(site):
     for number in NODE_NUMBERS:
         replacements = {"disk1": "spare1", "sdb": "sdz"}
         site.run_section("deployment.md#2-mount-the-disks", replacements, f"store{number}")
-    spares = site.localize_text('spares = [ "/mnt/spare1" ]').replace('"/', '"')
-    site.prepare_edit(site.read_config().replace("\ndisks = ", f"\n{spares}\ndisks = "))
     restart_function, _ = split_commands(*read_blocks("runbook.md#upgrade-or-restart"))
     site.run_commands(restart_function)
     site.run_section("runbook.md#spares")
     assert "You can switch off" in site.run_section("runbook.md#drain-a-disk-or-node")
     assert next((site.get_machine("store7") / "dev/sdz").rglob("*.shard"), None)
+
+
+def test_node_is_retired_in_favour_of_a_single_new_one(site):
+    site.prepare_nodes([49])
+    assert "Removed" in site.run_section("runbook.md#retire-a-node")
+    wait_until(lambda: "CompleteMultipartUpload" in read_log(site, "store49", "barrow"))
+    assert site.localize_text("store7") not in site.run_commands("barrow admin status")
+    site.run_section("security.md#rotate-the-cluster-secret")
 
 
 def test_node_is_replaced_at_a_new_address_without_other_restarts(site):

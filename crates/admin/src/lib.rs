@@ -35,7 +35,7 @@ pub use crate::access_keys::{CreateKey, EncryptKeys, KeyDescription, ListKeys, N
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
 pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
-pub use crate::moves::{ControlDrains, SuspendSpares};
+pub use crate::moves::{ControlDrains, RemoveNodes, SuspendSpares};
 pub use crate::quotas::{MeasurePrefix, SetQuota};
 use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
@@ -217,6 +217,9 @@ impl AdminApi {
             }
             ControlDrains::NAME => encode_reply::<ControlDrains>(
                 Box::pin(decode_call::<ControlDrains>(body)?.execute(&self.node)).await?,
+            ),
+            RemoveNodes::NAME => encode_reply::<RemoveNodes>(
+                Box::pin(decode_call::<RemoveNodes>(body)?.execute(&self.node)).await?,
             ),
             SuspendSpares::NAME => encode_reply::<SuspendSpares>(
                 decode_call::<SuspendSpares>(body)?.execute(&self.node).await?,

@@ -1,4 +1,4 @@
-//! The calls behind `barrow admin drain`, `suspend-spares` and `resume-spares`.
+//! The calls behind `barrow admin drain`, `suspend-spares`, `resume-spares` and `barrow cluster remove-node`.
 
 use barrow_maintenance::{DrainSelection, MoveError};
 use barrow_node::Node;
@@ -52,6 +52,28 @@ impl AdminCall for SuspendSpares {
 impl SuspendSpares {
     pub(crate) async fn execute(self, node: &Node) -> Result<()> {
         node.administration.suspend_moves(self.is_suspended).await.map_err(convert_error)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RemoveNodes {
+    pub names: Vec<String>,
+}
+
+impl AdminCall for RemoveNodes {
+    const NAME: &str = "remove-nodes";
+    type Reply = ();
+}
+
+impl RemoveNodes {
+    pub(crate) async fn execute(self, node: &Node) -> Result<()> {
+        node.cluster.refresh_map().await?;
+        let map = node.cluster.get_map();
+        let find_node = |name: &String| {
+            map.find_node(name).ok_or_else(|| S3Error::from_invalid_value("node", name))
+        };
+        let nodes = self.names.iter().map(find_node).collect::<Result<Vec<_>>>()?;
+        node.administration.remove_nodes(&nodes).await.map_err(convert_error)
     }
 }
 

@@ -57,7 +57,7 @@ impl ClientOptions {
             access_key: key.id,
             region: config.s3.region.clone(),
         };
-        let endpoints = config.map.list_nodes().map(|node| config.get_endpoint(node).parse());
+        let endpoints = config.list_present_nodes().map(|node| config.get_endpoint(node).parse());
         Ok(Self {
             ca_certificate: config.get_s3_tls().map(|tls| tls.ca_certificate.clone()),
             trusted_proxies: config.s3.trusted_proxies.clone(),

@@ -47,7 +47,7 @@ pub struct NodeConfig {
     #[serde(default = "get_default_port::<DEFAULT_RPC_PORT>")]
     pub rpc_port: u16,
     pub rack: Option<String>,
-    /// The directory of each disk, in the order of `DiskId::index`.
+    /// The directory of each disk, in the order of `DiskId::index`. An added node may have only spares.
     pub disks: Vec<PathBuf>,
     /// The directories of empty disks that take over from failed ones. They follow `disks` in the
     /// order of `DiskId::index`.
@@ -56,6 +56,9 @@ pub struct NodeConfig {
     /// The expansion that added this node, or 0 if the cluster was formatted with it.
     #[serde(default)]
     pub expansion: ExpansionNumber,
+    /// Set by `barrow cluster remove-node`. The entry stays, because the order of all nodes is fixed.
+    #[serde(default)]
+    pub removed: bool,
 }
 
 impl NodeConfig {
@@ -97,11 +100,19 @@ pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
         let expected_numbers = previous.map_or(0..=0, |previous| previous..=previous + 1);
         if !expected_numbers.contains(&node.expansion) {
             let reason = "must be 0 for the first nodes, and rise by 1 with each group of added \
-                          nodes; nodes cannot be removed";
+                          nodes; the entry of a removed node must stay";
             return Err(InvalidValue::new(format_key("expansion"), node.expansion, reason));
         }
         if node.host.parse::<IpAddr>().is_err() {
             check_identifier(&format_key("host"), &node.host)?;
+        }
+        // Another node may have taken over its address and its paths.
+        if node.removed {
+            continue;
+        }
+        if node.expansion > 0 && node.list_directories().next().is_none() {
+            let reason = "must not be empty, unless the node has spares";
+            return Err(InvalidValue::new(format_key("disks"), &node.disks, reason));
         }
         for (field, port) in [("s3_port", node.s3_port), ("rpc_port", node.rpc_port)] {
             check_range(&format_key(field), port, 1..=u16::MAX)?;
@@ -115,6 +126,9 @@ pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
             }
             directories.insert_value(key, &node.host, directory)?;
         }
+    }
+    if !nodes.is_empty() && nodes.iter().all(|node| node.removed) {
+        return Err(InvalidValue::new("nodes[0].removed", true, "leaves the cluster no node"));
     }
     Ok(())
 }

@@ -138,7 +138,7 @@ impl Config {
     /// Finds the disks of one host that are the same directory but for case, or inside each other.
     fn check_disk_overlaps(&self, near_misses: &mut NearMisses) {
         let mut disks = Vec::new();
-        for (index, node) in self.nodes.iter().enumerate() {
+        for (index, node) in self.nodes.iter().enumerate().filter(|(_, node)| !node.removed) {
             for (field, directory) in node.list_keyed_directories() {
                 let normalized = PathBuf::from(directory.to_string_lossy().to_lowercase());
                 disks.push((&node.host, normalized, (index, field), directory));

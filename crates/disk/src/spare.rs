@@ -6,7 +6,7 @@
 
 use barrow_types::{MemberIndex, SetId};
 
-use crate::disk::opening::lock_volume;
+use crate::disk::opening::{lock_volume, read_root_record, update_label_at_opening};
 use crate::files::{create_name_file, list_paths, remove_entry, remove_if_present};
 use crate::format::{
     LABEL_FILE, RETIRED_DIRECTORY, SPARE_MARKER_PREFIX, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
@@ -88,14 +88,22 @@ impl DiskIo {
         .await
     }
 
+    /// Durably replaces the label `previous` of a closed disk. Fails if the volume now has another.
+    pub async fn replace_label(&self, previous: Label, label: Label) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, move |file_system| {
+            let _root_lock = lock_volume(file_system)?;
+            require_label(file_system, previous)?;
+            update_label_at_opening(file_system, &label)
+        })
+        .await
+    }
+
     /// Removes `label`, and marks the other files for [`Self::erase_marked_files`]. Fails if the
     /// volume now has another label.
     pub async fn release_disk(&self, label: Label) -> DiskResult<()> {
         self.run_job(IoClass::Metadata, move |file_system| {
             let _root_lock = lock_volume(file_system)?;
-            if crate::disk::opening::read_root_record(file_system, LABEL_FILE)? != Some(label) {
-                return Err(DiskError::Io("the disk changed before it was released".into()));
-            }
+            require_label(file_system, label)?;
             write_marker(file_system, SpareMarker::Erasure)?;
             file_system.remove_file(LABEL_FILE)?;
             Ok(file_system.sync_directory("")?)
@@ -144,6 +152,13 @@ impl DiskIo {
             step(file_system)
         })
         .await
+    }
+}
+
+fn require_label(file_system: &dyn FileSystem, expected: Label) -> DiskResult<()> {
+    match read_root_record(file_system, LABEL_FILE)? == Some(expected) {
+        true => Ok(()),
+        false => Err(DiskError::Io("another disk has been mounted meanwhile".into())),
     }
 }
 

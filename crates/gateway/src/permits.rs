@@ -119,7 +119,7 @@ impl Gateway {
             attempt,
             timeout: deadline.map(|deadline| deadline - Instant::now()),
             size: source.get_declared_length(),
-            node_count: self.cluster.get_map().list_nodes().len(),
+            node_count: self.cluster.count_present_nodes(),
             predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
             origin: BodyOrigin { contended_key: write.find_contended_key(), ..source.get_origin() },
         };

@@ -24,7 +24,7 @@ pub async fn export_gauges(cluster: Arc<Cluster>, slots: Vec<Arc<DiskSlot<Mainta
         for (slot, exported_set) in slots.iter().zip(&mut exported_sets) {
             export_disk(slot, exported_set);
         }
-        gauge!("barrow_cluster_nodes").set(cluster.get_map().list_nodes().len() as f64);
+        gauge!("barrow_cluster_nodes").set(cluster.count_present_nodes() as f64);
         gauge!("barrow_node_failing_workers").set(count_failing(&cluster.workers.list_statuses()));
         worker.record_success();
     }

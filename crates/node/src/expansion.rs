@@ -13,6 +13,7 @@ use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_replica::NodeHandler;
 use barrow_runtime::audit_layout_change;
 use barrow_types::NodeId;
+use barrow_types::version::Feature;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
@@ -33,6 +34,8 @@ enum JoinError {
     Format(#[from] FormatError),
     #[error("expansion {0} must finish first")]
     EarlierExpansion(ExpansionNumber),
+    #[error("nodes with only spares can join once the upgrade of the cluster has finished")]
+    UpgradeUnfinished,
     #[error("{caller} cannot reach {cause}")]
     Unreachable { caller: String, cause: String },
 }
@@ -86,6 +89,10 @@ impl Node {
         let first_node = self.get_first_node(expansion);
         let first_index =
             list_sets().partition_point(|set| cluster.map.get_members(set.id)[0].node < first_node);
+        if first_index == list_sets().len() && !cluster.versions.has_feature(Feature::MEMBER_MOVES)
+        {
+            return Err(JoinError::UpgradeUnfinished);
+        }
         // Until the decision, the added nodes can be removed or configured differently.
         self.administration.format_added_sets(&list_sets()[first_index..]).await?;
         if cluster.list_expansions().len() < number as usize {

@@ -18,7 +18,8 @@ const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 
 /// Gives the moves in this node's labels to all nodes, and then exchanges the moves with one random
-/// node after another. Nodes without moves stay quiet, and learn from those that have some.
+/// node after another. Nodes without moves stay quiet, and learn from those that have some. Only one
+/// that the map still lacks must ask, because no other node calls it.
 pub(crate) async fn gossip_membership(cluster: Arc<Cluster>) {
     let worker = cluster.workers.register_worker("membership");
     if cluster.versions.has_feature(Feature::MEMBER_MOVES) {
@@ -27,7 +28,10 @@ pub(crate) async fn gossip_membership(cluster: Arc<Cluster>) {
     loop {
         worker.record_success();
         sleep(GOSSIP_INTERVAL).await;
-        if !cluster.get_membership().is_empty() {
+        let is_unlisted = cluster.get_map().epoch < cluster.map.epoch;
+        if !cluster.get_membership().is_empty()
+            || (is_unlisted && cluster.versions.has_feature(Feature::MEMBER_MOVES))
+        {
             let node_count = cluster.get_largest_map().list_nodes().len() as u64;
             let peer = NodeId((cluster.environment.generate_u64() % node_count) as u32);
             // Status reports unreachable nodes.

@@ -46,11 +46,14 @@ impl ClusterMap {
         Ok(map)
     }
 
-    /// Returns the next epoch. The disks of `nodes` form new sets, which are the home of no key.
+    /// Returns the next epoch. The disks of `nodes` form new sets, which are the home of no key. If no
+    /// node has any, they join with only their spares.
     pub fn add_nodes(&self, nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
         let mut map = Self { epoch: self.epoch + 1, ..self.clone() };
         map.locations.extend(nodes.iter().map(|node| vec![(SetId(0), 0); node.disk_count]));
-        for mut members in build_sets(&nodes)? {
+        let has_only_spares = self.epoch > 0 && nodes.iter().all(|node| node.disk_count == 0);
+        let sets = if has_only_spares { Vec::new() } else { build_sets(&nodes)? };
+        for mut members in sets {
             let set = SetId(map.sets.len() as u32);
             for (member, disk) in members.iter_mut().enumerate() {
                 disk.node.0 += self.nodes.len() as u32;
@@ -66,7 +69,8 @@ impl ClusterMap {
     pub fn get_initial_map(&self) -> Self {
         let set_count = self.slot_ranges.len();
         let is_initial = |(set, _): &(SetId, MemberIndex)| (set.0 as usize) < set_count;
-        let node_count = self.locations.partition_point(|disks| disks.iter().all(is_initial));
+        let node_count =
+            self.locations.partition_point(|disks| disks.first().is_some_and(is_initial));
         let mut map = Self { epoch: 1, ..self.clone() };
         map.nodes.truncate(node_count);
         map.locations.truncate(node_count);
@@ -107,7 +111,7 @@ impl ClusterMap {
 
     /// Returns false for a disk that is configured as a spare.
     pub fn contains_disk(&self, disk: DiskId) -> bool {
-        let node = self.nodes.get(disk.node.0 as usize);
+        let node = self.find_layout(disk.node);
         node.is_some_and(|node| usize::from(disk.index) < node.disk_count)
     }
 
@@ -130,6 +134,11 @@ impl ClusterMap {
         &self.nodes[node.0 as usize]
     }
 
+    /// Returns `None` for a node of a later expansion.
+    pub(crate) fn find_layout(&self, node: NodeId) -> Option<&NodeLayout> {
+        self.nodes.get(node.0 as usize)
+    }
+
     pub fn find_node(&self, name: &str) -> Option<NodeId> {
         self.list_nodes().find(|&node| self.get_node(node).name == name)
     }
@@ -138,7 +147,7 @@ impl ClusterMap {
     /// whichever member the disk has.
     pub fn get_disk_name(&self, disk: DiskId) -> String {
         // A member may have moved to a node of an expansion that this map lacks.
-        let Some(node) = self.nodes.get(disk.node.0 as usize) else {
+        let Some(node) = self.find_layout(disk.node) else {
             return format!("added node {}/directory {}", disk.node.0, disk.index);
         };
         match usize::from(disk.index).checked_sub(node.disk_count) {

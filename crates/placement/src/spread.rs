@@ -28,7 +28,8 @@ pub enum Fit {
 impl ClusterMap {
     /// Counts those of `disks` that share the node or the rack of `disk`.
     pub fn measure_concentration(&self, disks: &[DiskId], disk: DiskId) -> Concentration {
-        let get_rack = |disk: &DiskId| &self.get_node(disk.node).rack;
+        // A starting node can know of a move before it knows the expansion that added its target.
+        let get_rack = |disk: &DiskId| self.find_layout(disk.node)?.rack.as_ref();
         Concentration {
             on_node: disks.iter().filter(|other| other.node == disk.node).count(),
             in_rack: disks.iter().filter(|other| get_rack(other) == get_rack(&disk)).count(),
@@ -54,5 +55,20 @@ impl ClusterMap {
             _ => Fit::Unacceptable,
         };
         rate_count(actual.on_node, planned.on_node).max(rate_count(actual.in_rack, planned.in_rack))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_types::{ClusterId, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn disk_of_a_later_expansion_is_rated() {
+        let map = ClusterMap::new_uniform(ClusterId([0; 16]), 12, 1).unwrap();
+        let mut disks = *map.get_members(SetId(0));
+        disks[0] = DiskId { node: NodeId(12), index: 0 };
+        assert_eq!(map.rate_fit(SetId(0), &disks, disks[0]), Fit::KeepsTolerance);
     }
 }

@@ -94,8 +94,8 @@ async fn compare_load(gateway: &Gateway) {
 /// expansion yet, and their idleness must not withdraw all the nodes that it does know.
 async fn is_slower_than_most(gateway: &Gateway, load: GatewayLoad) -> bool {
     let cluster = &gateway.cluster;
-    let mut peers: Vec<_> =
-        cluster.get_map().list_nodes().filter(|&peer| peer != cluster.node).collect();
+    let mut peers = cluster.list_present_nodes();
+    peers.retain(|&peer| peer != cluster.node);
     peers.sort_by_cached_key(|_| cluster.environment.generate_u64());
     peers.truncate(SET_SIZE - 1);
     let ask_peer = |&peer| cluster.call_node(peer, &GetGatewayLoad).map(move |reply| (peer, reply));

@@ -12,6 +12,8 @@ pub enum CallError {
     Rpc(#[from] RpcError),
     #[error("the call timed out")]
     Timeout,
+    #[error("the node has been removed from the cluster")]
+    NodeRemoved,
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]

@@ -19,15 +19,30 @@ impl Cluster {
 
     /// Returns once the processes of the added nodes exist, with the command that waits for them.
     pub async fn start_expansion(&mut self, node_count: usize) -> Result<Vec<String>> {
+        self.start_expansion_with(node_count, &[]).await
+    }
+
+    /// Adds one node whose disks are all spares, and returns once it has joined.
+    pub async fn add_spare_node(&mut self) -> Result<()> {
+        let arguments = self.start_expansion_with(1, &["--as-spares"]).await?;
+        self.run_command(&arguments.iter().map(String::as_str).collect::<Vec<_>>()).await.map(drop)
+    }
+
+    async fn start_expansion_with(
+        &mut self,
+        node_count: usize,
+        options: &[&str],
+    ) -> Result<Vec<String>> {
         let (first_index, total_count) = (self.nodes.len(), self.nodes.len() + node_count);
         let ports = reserve_ports(PORTS_PER_NODE * node_count)?;
-        let arguments = vec![
+        let mut arguments = vec![
             "cluster".to_owned(),
             "expand".to_owned(),
             format!("--hosts=node{{{first_index}..{}}}", total_count - 1),
             format!("--disks=disk{{0..{}}}", self.nodes[0].disks.len() - 1),
             format!("--base-port={}", ports.base_port),
         ];
+        arguments.extend(options.iter().map(ToString::to_string));
         self.ports.push(ports);
         let command: Vec<_> =
             arguments.iter().map(String::as_str).chain(["--timeout=0s"]).collect();

@@ -1,5 +1,6 @@
 //! Sends admin calls to the nodes of a cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,12 +32,12 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct AdminClient {
     pub map: Arc<ClusterMap>,
-    /// The `host:port` on which each node serves its peers, indexed by `NodeId`.
-    pub rpc_addresses: Vec<String>,
-    /// The nodes before the last expansion.
+    /// The `host:port` on which each node serves its peers, by its name.
+    pub rpc_addresses: BTreeMap<String, String>,
+    /// The nodes before the last expansion that still has one.
     older_node_count: usize,
-    /// Indexed by `NodeId`.
-    node_clients: Vec<Client>,
+    /// It lacks the removed nodes.
+    node_clients: BTreeMap<NodeId, Client>,
     /// Tried in turn if a node does not accept the first key, which may be revoked.
     keys: Vec<AccessKey>,
 }
@@ -48,17 +49,28 @@ impl AdminClient {
         options.max_attempts = 1;
         // Each call has a timeout of its own.
         options.timeout = Duration::from_hours(24);
-        let node_clients = std::mem::take(&mut options.endpoints)
-            .into_iter()
-            .map(|endpoint| {
-                Client::new(ClientOptions { endpoints: vec![endpoint], ..options.clone() })
+        let node_clients = config
+            .list_present_nodes()
+            .zip(std::mem::take(&mut options.endpoints))
+            .map(|(node, endpoint)| {
+                Ok((
+                    node,
+                    Client::new(ClientOptions { endpoints: vec![endpoint], ..options.clone() })?,
+                ))
             })
-            .collect::<Result<_, _>>()?;
-        let older_node_count =
-            config.epochs.iter().nth_back(1).map_or(0, |map| map.list_nodes().len());
-        let nodes = config.nodes.iter();
-        let rpc_addresses = nodes.map(|node| format!("{}:{}", node.host, node.rpc_port)).collect();
+            .collect::<Result<_>>()?;
+        let last_expansion = config.list_present_entries().last().map_or(0, |node| node.expansion);
+        let older_node_count = config.nodes.partition_point(|node| node.expansion < last_expansion);
+        let rpc_addresses = config
+            .list_present_entries()
+            .map(|node| (node.name.clone(), format!("{}:{}", node.host, node.rpc_port)))
+            .collect();
         Ok(Self { map: config.map.clone(), rpc_addresses, older_node_count, node_clients, keys })
+    }
+
+    /// Returns the nodes that have not been removed.
+    pub fn list_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + Clone {
+        self.node_clients.keys().copied()
     }
 
     /// Sends `call` to a node that answers, which executes it for the whole cluster. A repeatable
@@ -104,7 +116,7 @@ impl AdminClient {
 
     /// Prefers a node that passes its health check. One that is cut off takes all others for down.
     async fn find_live_node(&self, first_index: usize) -> Result<(NodeId, NodeReport)> {
-        let nodes = self.map.list_nodes().skip(first_index);
+        let nodes = self.list_nodes().filter(move |node| node.0 as usize >= first_index);
         let probes = nodes.clone().map(|node| self.probe_health(node));
         if let Ok(Ok(probe)) = timeout(HEALTH_TIMEOUT, race_probes(probes)).await {
             return Ok(probe);
@@ -120,7 +132,7 @@ impl AdminClient {
             (report.newest_version < NEWEST_VERSION, report.failed_disk_count)
         };
         let (mut best_node, report) = self.find_live_node(0).await?;
-        let (mut deficits, nodes) = (get_deficits(&report), self.map.list_nodes());
+        let (mut deficits, nodes) = (get_deficits(&report), self.list_nodes());
         let sample = nodes.clone().step_by(nodes.len().div_ceil(MAX_COMPARED_NODES));
         let mut probes: FuturesUnordered<_> = sample.map(|node| self.probe_health(node)).collect();
         let deadline = Instant::now() + COMPARISON_TIMEOUT;
@@ -154,7 +166,7 @@ impl AdminClient {
     }
 
     async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
-        let client = &self.node_clients[node.0 as usize];
+        let client = &self.node_clients[&node];
         let add_proofs = |signer: &AccessKey| {
             request
                 .clone()

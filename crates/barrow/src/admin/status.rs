@@ -58,7 +58,7 @@ impl StatusReport {
 pub async fn fetch_status(client: &AdminClient, call: &GetClusterStatus) -> Result<StatusReport> {
     let fetch_gateway =
         |node| client.call_node(node, &GetNodeReport).map_ok(|report| report.gateway);
-    let gateways = join_all(client.map.list_nodes().map(fetch_gateway));
+    let gateways = join_all(client.list_nodes().map(fetch_gateway));
     let (cluster, gateways) = tokio::join!(client.call_cluster(call), gateways);
     let cluster = cluster?;
     let spaces = cluster.sets.iter().map(|set| set.load.get_redundant_space());

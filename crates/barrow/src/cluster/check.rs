@@ -48,7 +48,7 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
         Some(node) => [node].into(),
         None => select_nodes(&config, &labelled_nodes)?,
     };
-    let has_directory = |node| config.get_node(node).disks.iter().any(|path| path.exists());
+    let has_directory = |node| config.get_node(node).list_directories().any(|path| path.exists());
     let is_local = |node| {
         named_node.is_some()
             || labelled_nodes.contains(&node)
@@ -116,7 +116,7 @@ fn reject_conflict(config: &Config, conflict: Option<String>) -> Result<()> {
 /// Compares the maps on this machine's disks as their node would, and returns those nodes.
 async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTreeSet<NodeId>> {
     let nodes =
-        config.map.list_nodes().filter(|&node| named_node.is_none_or(|named| named == node));
+        config.list_present_nodes().filter(|&node| named_node.is_none_or(|named| named == node));
     let list_disks = |node| {
         (0..).map(move |index| DiskId { node, index }).zip(config.get_node(node).list_directories())
     };
@@ -160,9 +160,13 @@ fn select_nodes(config: &Config, labelled_nodes: &BTreeSet<NodeId>) -> Result<BT
         let name = &config.get_node(node).name;
         config.get_tls().is_some_and(|tls| tls.get_certificate_path(name).exists())
     };
-    let certified_nodes: BTreeSet<_> = config.map.list_nodes().filter(has_certificate).collect();
+    let certified_nodes: BTreeSet<_> =
+        config.list_present_nodes().filter(has_certificate).collect();
     let has_secret = config.get_cluster_secret_path().is_none_or(Path::exists);
-    let has_disks = config.nodes.iter().flat_map(|node| &node.disks).any(|path| path.exists());
+    let has_disks = config
+        .list_present_entries()
+        .flat_map(|node| node.list_directories())
+        .any(|path| path.exists());
     match (certified_nodes.len(), config.get_tls()) {
         _ if !labelled_nodes.is_empty() => Ok(labelled_nodes | &certified_nodes),
         (0, _) if !has_secret && !has_disks => {
@@ -175,7 +179,7 @@ fn select_nodes(config: &Config, labelled_nodes: &BTreeSet<NodeId>) -> Result<BT
             bail!("tls.certificate: no node has a file, such as {}", example.display())
         }
         (1, _) => Ok(certified_nodes),
-        _ => Ok(config.map.list_nodes().collect()),
+        _ => Ok(config.list_present_nodes().collect()),
     }
 }
 
@@ -231,7 +235,7 @@ async fn compare_with_cluster(config: &Config) -> Result<usize> {
 /// Fails if nodes answer, and each would refuse a node with this file's secrets.
 async fn compare_secrets(config: &Config, client: &AdminClient) -> Result<()> {
     let Ok(secrets) = config.load_cluster_secrets() else { return Ok(()) };
-    let calls = config.map.list_nodes().map(|node| client.call_node(node, &GetSecretDigests));
+    let calls = config.list_present_nodes().map(|node| client.call_node(node, &GetSecretDigests));
     let (mut replies, mut has_reply) = (FuturesUnordered::from_iter(calls), false);
     while let Some(reply) = replies.next().await {
         match reply {

@@ -88,6 +88,18 @@ pub fn append_nodes(document: &mut DocumentMut, nodes: &[NodeConfig]) {
     }
 }
 
+/// Appends `paths` to the spares of the node with `index`.
+pub fn append_spares(
+    document: &mut DocumentMut,
+    index: usize,
+    paths: impl Iterator<Item = String>,
+) {
+    for path in paths {
+        let item = document["nodes"][index]["spares"].or_insert(Array::new().into());
+        item.as_array_mut().expect("a valid configuration has a list of spares").push(path);
+    }
+}
+
 fn create_node_table(node: &NodeConfig) -> Table {
     let mut table = Table::new();
     table["name"] = value(&node.name);

@@ -1,6 +1,7 @@
 //! `barrow cluster expand`: adds nodes to the configuration. They join by themselves once they run.
 
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use toml_edit::DocumentMut;
 
 use super::check::{check_extension, check_near_misses};
-use super::document::append_nodes;
+use super::document::{append_nodes, append_spares};
 use super::files::{FileMode, read_file, write_file};
 use super::init::print_node_steps;
 use super::nodes::NodeArguments;
@@ -29,6 +30,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
                         racks as an existing set spans. Repeat the command to wait for \
                         an expansion that has not finished.\n\n\
                         barrow cluster expand --hosts 'store{49..60}' --disks '/mnt/disk{1..12}' --hosts-per-rack 3\n\n\
+                        With --as-spares, any number of nodes can join:\n\n\
+                        barrow cluster expand --hosts store49 --disks '/mnt/disk{1..12}' --rack rack1 --as-spares\n\n\
                         While `barrow cluster up` runs, it starts the nodes, and --hosts only names them:\n\n\
                         barrow cluster expand --hosts 'node{12..23}' --disks disk0"
 )]
@@ -37,6 +40,10 @@ pub struct ExpandArguments {
     config: ConfigArgument,
     #[command(flatten)]
     nodes: NodeArguments,
+    /// Add all disks as spares, which forms no set and so works with any number of nodes. Hosts that
+    /// are in the cluster get the disks in addition to theirs
+    #[arg(long)]
+    as_spares: bool,
     /// Add the nodes even if the loss of one node or rack then costs a set more disks than now
     #[arg(long)]
     accept_lower_tolerance: bool,
@@ -52,7 +59,16 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
     let is_local = config.path.with_file_name(ClusterDescription::FILE_NAME).exists();
     let build_nodes =
         if is_local { NodeArguments::build_local_nodes } else { NodeArguments::build_nodes };
-    let nodes = build_nodes(&arguments.nodes, &config.nodes)?;
+    let mut nodes = build_nodes(&arguments.nodes, &config.nodes)?;
+    if arguments.as_spares {
+        for node in &mut nodes {
+            node.spares =
+                [std::mem::take(&mut node.disks), std::mem::take(&mut node.spares)].concat();
+        }
+        if extend_existing_nodes(&config, &nodes)? {
+            return Ok(());
+        }
+    }
 
     if !is_last_expansion(&config, &nodes) {
         check_settled(&config, &layout)?;
@@ -67,8 +83,41 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
     }
     let first_node = NodeId((config.nodes.len() - nodes.len()) as u32);
     wait_for_join(&config, first_node, *arguments.timeout).await?;
-    println!("The nodes have joined, and their sets take new masters.");
+    match arguments.as_spares {
+        true => println!("The nodes have joined, and their spares can take members."),
+        false => println!("The nodes have joined, and their sets take new masters."),
+    }
     Ok(())
+}
+
+/// If the cluster has all of `nodes`, adds the spares that they lack. Returns whether there were any.
+fn extend_existing_nodes(config: &Config, nodes: &[NodeConfig]) -> Result<bool> {
+    let mut document: DocumentMut = read_file(&config.path)?.parse()?;
+    let mut added_count = 0;
+    for node in nodes {
+        let Some(id) = config.map.find_node(&node.name) else { return Ok(false) };
+        let existing = config.get_node(id);
+        ensure!(!existing.removed, "{} has been removed; choose another name", node.name);
+        let is_new = |path: &&PathBuf| {
+            let path = config.path.with_file_name("").join(path);
+            existing.list_directories().all(|directory| *directory != path)
+        };
+        let paths = Vec::from_iter(node.spares.iter().filter(is_new));
+        added_count += paths.len();
+        append_spares(
+            &mut document,
+            id.0 as usize,
+            paths.iter().map(|path| path.display().to_string()),
+        );
+    }
+    if added_count > 0 {
+        let text = document.to_string();
+        check_near_misses(&Config::parse_text(&text, &config.path)?, config.nodes.len())?;
+        write_file(&config.path, &text, FileMode::Public)?;
+        println!("Added {added_count} spares to {}.", config.path.display());
+        println!("Copy it to all nodes, and restart them one at a time.");
+    }
+    Ok(added_count > 0)
 }
 
 /// Returns whether an earlier run has already added `nodes` to `config`.
@@ -77,6 +126,10 @@ fn is_last_expansion(config: &Config, nodes: &[NodeConfig]) -> bool {
     let added = config.get_expansion(number).list_layouts().into_iter();
     let requested = nodes.iter().map(|node| (node.name.clone(), node.disks.len()));
     number > 0 && added.map(|layout| (layout.name, layout.disk_count)).eq(requested)
+}
+
+fn has_joined(config: &Config, layout: &Layout) -> bool {
+    layout.map.epoch >= config.map.epoch && layout.active_set_count >= config.map.list_sets().len()
 }
 
 /// Fails unless `config` has exactly the cluster's nodes, and all of them have joined.
@@ -89,7 +142,7 @@ fn check_settled(config: &Config, layout: &Layout) -> Result<()> {
         layout.map.list_nodes().len()
     );
     ensure!(
-        layout.active_set_count == config.map.list_sets().len(),
+        has_joined(config, layout),
         "the nodes of expansion {} in {path} have not joined; `barrow cluster expand` with their \
          --hosts and --disks shows why",
         config.epochs.len() - 1
@@ -128,7 +181,7 @@ async fn wait_for_join(config: &Config, first_node: NodeId, timeout: Duration) -
     loop {
         let layout = client.call_cluster(&GetLayout).await?;
         check_extension(config, &layout.map)?;
-        if layout.active_set_count >= config.map.list_sets().len() {
+        if has_joined(config, &layout) {
             return Ok(());
         } else if Instant::now() >= deadline {
             let reason = match client.call_node(first_node, &GetLayout).await {

@@ -68,7 +68,7 @@ pub async fn wait_for_disks(
         }
         sleep(POLL_INTERVAL.max(start.elapsed() / 20)).await;
     };
-    let problems = futures::future::join_all(client.map.list_nodes().map(&wait_for_node)).await;
+    let problems = futures::future::join_all(client.list_nodes().map(&wait_for_node)).await;
     let problems: Vec<_> = problems.into_iter().flatten().collect();
     if !problems.is_empty() {
         bail!("some nodes are not ready after {timeout:?}:{}", summarize_lines(&problems));

@@ -89,8 +89,9 @@ fn format_configuration(config: &Config, arguments: &HaproxyArguments) -> String
         lines.push("default-server send-proxy-v2 check-send-proxy".to_owned());
     }
     let uses_dns = |node: &NodeConfig| !arguments.no_dns && is_qualified_name(&node.host);
+    let nodes = Vec::from_iter(config.list_present_entries());
     let (last_nodes, first_nodes) =
-        config.nodes.split_at(choose_first_node(arguments.instance, config.nodes.len()));
+        nodes.split_at(choose_first_node(arguments.instance, nodes.len()));
     for node @ NodeConfig { name, host, s3_port, .. } in first_nodes.iter().chain(last_nodes) {
         // HAProxy would take a name's IPv6 address, both from libc and from its own DNS client.
         let (family, preference) = match (config.cluster.listen_address, host.parse::<IpAddr>()) {
@@ -104,7 +105,7 @@ fn format_configuration(config: &Config, arguments: &HaproxyArguments) -> String
         };
         lines.push(format!("server {name} {family}{host}:{s3_port}{resolvers}"));
     }
-    let resolvers = if config.nodes.iter().any(uses_dns) { RESOLVERS } else { "" };
+    let resolvers = if nodes.into_iter().any(uses_dns) { RESOLVERS } else { "" };
     let silence = config.s3.idle_timeout.max(config.admission.queue_timeout + STORE_TIME);
     let process_settings =
         if arguments.unprivileged { UNPRIVILEGED_SETTINGS } else { ROOT_SETTINGS };

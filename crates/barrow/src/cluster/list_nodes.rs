@@ -23,7 +23,7 @@ pub fn print_nodes(arguments: ListArguments) -> Result<()> {
         let path = config.path.display();
         ensure!(config.map.find_node(name).is_some(), "--skip: {path} has no node {name:?}");
     }
-    for node in config.nodes.iter().filter(|node| !skipped.contains(&&*node.name)) {
+    for node in config.list_present_entries().filter(|node| !skipped.contains(&&*node.name)) {
         writeln!(io::stdout(), "{} {}", node.name, node.host)?;
     }
     Ok(())

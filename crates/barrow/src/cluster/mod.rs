@@ -11,6 +11,7 @@ mod init;
 mod list_nodes;
 mod name_list;
 mod nodes;
+mod remove_node;
 mod renewal;
 mod rotate_secret;
 mod tls_files;
@@ -33,8 +34,10 @@ pub enum ClusterCommand {
     Check(check::CheckArguments),
     /// Format a new cluster once its nodes run. Never touches a disk that has data
     Format(format::FormatArguments),
-    /// Add nodes to a running cluster, in whole sets
+    /// Add nodes to a running cluster, in whole sets or as spares
     Expand(expand::ExpandArguments),
+    /// Remove nodes that have been drained and stopped
+    RemoveNode(remove_node::RemovalArguments),
     /// Print the name and the host of each node
     ListNodes(list_nodes::ListArguments),
     /// Issue or renew the nodes' certificates
@@ -53,6 +56,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Init(arguments) => init::initialize_cluster(arguments),
         ClusterCommand::Check(arguments) => check::run_check(arguments).await,
         ClusterCommand::Expand(arguments) => expand::run_expansion(arguments).await,
+        ClusterCommand::RemoveNode(arguments) => remove_node::remove_nodes(arguments).await,
         ClusterCommand::ListNodes(arguments) => list_nodes::print_nodes(arguments),
         ClusterCommand::IssueCertificates(arguments) => renewal::issue_certificates(arguments),
         ClusterCommand::RenewAuthority(arguments) => renewal::renew_authority(arguments).await,

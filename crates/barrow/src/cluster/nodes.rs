@@ -24,6 +24,9 @@ pub struct NodeArguments {
     /// Assign each COUNT consecutive hosts to one rack, so that sets span the racks evenly
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..))]
     hosts_per_rack: Option<u16>,
+    /// Assign all hosts to the rack with this name, which other nodes may be in
+    #[arg(long, value_name = "NAME", conflicts_with = "hosts_per_rack")]
+    rack: Option<String>,
     /// Run several nodes on each host, to test a large cluster on few machines
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = value_parser!(u16).range(1..=128))]
     nodes_per_host: u16,
@@ -57,7 +60,7 @@ impl NodeArguments {
         for (node, ports) in nodes.iter_mut().zip(ports) {
             node.host.clone_from(&existing_nodes[0].host);
             (node.s3_port, node.rpc_port) = ports;
-            node.rack.take_if(|_| self.hosts_per_rack.is_none());
+            node.rack.take_if(|_| self.hosts_per_rack.is_none() && self.rack.is_none());
         }
         Ok(nodes)
     }
@@ -79,6 +82,7 @@ impl NodeArguments {
         for (host_index, host) in flatten_lists(&self.hosts).into_iter().enumerate() {
             let rack = hosts_per_rack
                 .map(|count| format!("rack{}", racks.len() + host_index / usize::from(count) + 1));
+            let rack = self.rack.clone().or(rack);
             for (node_index, (s3_port, rpc_port)) in ports.clone().enumerate() {
                 let suffix = if is_host_shared { format!("-{node_index}") } else { String::new() };
                 let name = host.trim_start_matches(':').replace(':', "-") + &suffix;
@@ -96,6 +100,7 @@ impl NodeArguments {
                     disks,
                     spares,
                     expansion,
+                    removed: false,
                 });
             }
         }

@@ -82,8 +82,9 @@ pub fn issue_certificates(arguments: IssueArguments) -> Result<()> {
     let added_names = parse_names(&arguments.add_names).context("--add-names")?;
     let removed_names = parse_names(&arguments.remove_names).context("--remove-names")?;
     let shared_names = list_shared_names(&config, tls);
-    let nodes =
-        config.nodes.iter().filter(|it| selected.is_empty() || selected.contains(&*it.name));
+    let nodes = config
+        .list_present_entries()
+        .filter(|node| selected.is_empty() || selected.contains(&*node.name));
     let mut expiries = Vec::new();
     for node in nodes {
         let previous_names = list_node_names(tls, node).unwrap_or_else(|| shared_names.clone());
@@ -139,9 +140,10 @@ async fn check_nodes(config: &Config, tls: &TlsConfig, authority: &str) -> Resul
     write_file(&tls.ca_certificate, authority, FileMode::Public)?;
     config.tls = Some(tls.clone());
     let client = AdminClient::new(&config)?;
-    let calls = config.map.list_nodes().map(|node| client.call_node(node, &GetNodeReport));
+    let calls = client.list_nodes().map(|node| client.call_node(node, &GetNodeReport));
     try_join_all(calls).await?;
-    try_join_all(config.nodes.iter().map(|node| check_rpc_certificate(&tls, node))).await?;
+    try_join_all(config.list_present_entries().map(|node| check_rpc_certificate(&tls, node)))
+        .await?;
     check_node_list(&client, &config).await
 }
 

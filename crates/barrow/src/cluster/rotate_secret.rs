@@ -73,7 +73,7 @@ async fn check_nodes(
             }
         }
     };
-    let problems = join_all(config.map.list_nodes().map(find_problem)).await;
+    let problems = join_all(client.list_nodes().map(find_problem)).await;
     let problems: Vec<_> = problems.into_iter().flatten().collect();
     ensure!(problems.is_empty(), "the old secret is still needed:\n  {}", problems.join("\n  "));
     Ok(())

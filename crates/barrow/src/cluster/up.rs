@@ -19,9 +19,9 @@ use futures::stream::FuturesUnordered;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
-use toml_edit::{Array, DocumentMut};
+use toml_edit::DocumentMut;
 
-use super::document::{Setting, apply_settings, assign_ports, create_document};
+use super::document::{Setting, append_spares, apply_settings, assign_ports, create_document};
 use super::files::{CONFIG_FILE_NAME, FileMode, read_file, write_file, write_secrets};
 use super::format::{has_opened, wait_for_disks};
 use super::tls_files::write_certificates;
@@ -69,7 +69,7 @@ pub async fn run_cluster(arguments: UpArguments) -> Result<()> {
     _ = fs::remove_file(&description_path);
 
     let spawn_node = |node| NodeProcess::spawn(&config, node, &directory);
-    let mut nodes = config.map.list_nodes().map(spawn_node).collect::<Result<Vec<_>>>()?;
+    let mut nodes = config.list_present_nodes().map(spawn_node).collect::<Result<Vec<_>>>()?;
     let result = tokio::select! {
         result = supervise_nodes(&config, &mut nodes, &description_path) => result,
         () = stop_signals.receive_signal() => Ok(()),
@@ -135,6 +135,7 @@ fn create_local_document(arguments: &UpArguments) -> Result<DocumentMut> {
         disks: (0..disk_count).map(|disk| format!("node{index}/disk{disk}").into()).collect(),
         spares: Vec::new(),
         expansion: 0,
+        removed: false,
     };
     let nodes: Vec<_> = ports.enumerate().map(create_node).collect();
     let mut document = create_document(&nodes, Ipv4Addr::LOCALHOST.into(), arguments.tls);
@@ -146,20 +147,18 @@ fn create_local_document(arguments: &UpArguments) -> Result<DocumentMut> {
     Ok(document)
 }
 
-/// Gives each node `spare_count` spares. It removes none, because one may have a member.
+/// Gives `spare_count` spares to each node that has other disks. It removes none, because one may have a member.
 fn add_spares(document: &mut DocumentMut, path: &Path, spare_count: usize) -> Result<()> {
     let nodes = Config::parse_text(&document.to_string(), path)?.nodes;
-    for (index, NodeConfig { name, spares, .. }) in nodes.iter().enumerate() {
+    let nodes = nodes.iter().enumerate().filter(|(_, node)| !node.disks.is_empty());
+    for (index, NodeConfig { name, spares, .. }) in nodes {
         ensure!(
             spares.len() <= spare_count,
             "--spares-per-node {spare_count}: {name} has {}, and spares cannot be removed",
             spares.len()
         );
-        for number in spares.len()..spare_count {
-            let item = document["nodes"][index]["spares"].or_insert(Array::new().into());
-            let paths = item.as_array_mut().expect("a valid configuration has a list of spares");
-            paths.push(format!("{name}/spare{number}"));
-        }
+        let paths = (spares.len()..spare_count).map(|number| format!("{name}/spare{number}"));
+        append_spares(document, index, paths);
     }
     Ok(())
 }
@@ -251,10 +250,13 @@ fn start_added_nodes(config_path: &Path, nodes: &mut Vec<NodeProcess>) -> Result
     // The user may be in the middle of an edit.
     let Ok(config) = Config::load_file(config_path) else { return Ok(false) };
     let (directory, previous_count) = (config_path.with_file_name(""), nodes.len());
-    let unstarted = config.map.list_nodes().skip(previous_count);
-    for node in unstarted.filter(|&node| config.get_node(node).expansion > 0) {
+    for node in config.list_present_nodes() {
+        let NodeConfig { name, expansion, .. } = config.get_node(node);
+        if *expansion == 0 || nodes.iter().any(|process| process.description.name == *name) {
+            continue;
+        }
         nodes.push(NodeProcess::spawn(&config, node, &directory)?);
-        println!("Started {} at {}.", config.get_node(node).name, config.get_endpoint(node));
+        println!("Started {name} at {}.", config.get_endpoint(node));
     }
     Ok(nodes.len() > previous_count)
 }

@@ -28,10 +28,10 @@ pub struct Listeners {
 
 pub fn find_node(config: &Config, name: &str) -> Result<NodeId> {
     let path = config.path.display();
-    config
-        .map
-        .find_node(name)
-        .with_context(|| format!("--node {name:?}: {path} has no node of that name"))
+    let node = config.map.find_node(name);
+    let node = node.with_context(|| format!("--node {name:?}: {path} has no node of that name"))?;
+    anyhow::ensure!(!config.get_node(node).removed, "--node {name:?}: the node has been removed");
+    Ok(node)
 }
 
 /// Runs on the machine of `node`, and changes no file. Binding is last, so all else has passed if

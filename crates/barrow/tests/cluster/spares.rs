@@ -1,6 +1,7 @@
 //! Spares that take over by themselves, and `barrow admin drain`.
 
 mod drains;
+mod nodes;
 
 use std::time::Duration;
 
@@ -170,7 +171,15 @@ async fn returned_disk_restores_masters_that_have_too_few_other_shards() -> Resu
         list_entries(&status["moves"]["departures"], "disk") == ["node11/disk0"]
     })
     .await?;
-    assert!(verify_master(&cluster.create_client(), 0).await.is_err());
+    let error = verify_master(&cluster.create_client(), 0).await.unwrap_err();
+    assert!(!format!("{error:#}").contains("is lost"), "{error:#}");
+    wait_until("the masters are unavailable, and not lost", || async {
+        let output = cluster.try_command(&["admin", "at-risk", "--json"]).await?;
+        let counts = &serde_json::from_slice::<Value>(&output.stdout)?["object_counts"];
+        assert_eq!(counts["lost"], 0, "the silent disk may restore them");
+        Ok(counts["unavailable"] == MASTER_COUNT)
+    })
+    .await?;
 
     cluster.start_node(11).await?;
     cluster.wait_until_healthy().await?;

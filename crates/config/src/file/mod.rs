@@ -187,6 +187,16 @@ impl Config {
         &self.nodes[node.0 as usize]
     }
 
+    /// Returns the nodes that have not been removed.
+    pub fn list_present_nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.map.list_nodes().filter(|&node| !self.get_node(node).removed)
+    }
+
+    /// Like [`Self::list_present_nodes`], and returns their entries.
+    pub fn list_present_entries(&self) -> impl Iterator<Item = &NodeConfig> + Clone {
+        self.nodes.iter().filter(|node| !node.removed)
+    }
+
     /// Returns the disk or spare with the id `name`, such as `store7/disk3`.
     pub fn find_disk(&self, name: &str) -> Option<DiskId> {
         self.map.find_disk(name).filter(|disk| self.store.disk_directories.contains_key(disk))

@@ -20,8 +20,8 @@ impl Administration {
     ) -> Vec<(NodeId, CallError)> {
         let nodes = self
             .cluster
-            .get_map()
-            .list_nodes()
+            .list_present_nodes()
+            .into_iter()
             .filter(|&node| disk.is_none_or(|disk| disk.node == node));
         let change_node = |node| async move {
             if let Some(errno) = errno {

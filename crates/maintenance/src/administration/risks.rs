@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Administration;
 use super::responsive::Reporters;
+use crate::moves::former_disks::FormerDisks;
 
 const CHECK_CONCURRENCY: usize = 16;
 
@@ -65,8 +66,12 @@ impl Administration {
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;
         if live_count + read_only_count >= READ_QUORUM {
+            let former = &match page.objects.is_empty() {
+                true => FormerDisks::default(),
+                false => self.find_former_disks(&set).await,
+            };
             let checks = stream::iter(page.objects)
-                .map(|object| self.check_object(&set, object, may_lack_records));
+                .map(|object| self.check_object(&set, former, object, may_lack_records));
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
             page.objects = objects.into_iter().flatten().collect();
             if read_only_count > 0 {
@@ -93,6 +98,12 @@ impl Administration {
             Availability::Readable => return Ok(LostObjectDeletion::Readable),
             Availability::Unavailable => return Ok(LostObjectDeletion::Unproven),
             Availability::Lost => {}
+        }
+        // Without set 0, fewer disks are known as drained, which only keeps more objects.
+        self.attempt_move_refresh().await;
+        let former = self.find_former_disks(&located.set).await;
+        if self.may_be_restored(&located.set, &former, located.register, &object).await {
+            return Ok(LostObjectDeletion::Unproven);
         }
         // Files also disappear with a version that is deleted meanwhile.
         if located.set.read_version(located.get_upload_ref(id)).await?.is_none() {
@@ -132,6 +143,7 @@ impl Administration {
     async fn check_object(
         &self,
         set: &SetClient,
+        former: &FormerDisks,
         mut entry: KeyAtRisk,
         may_lack_records: bool,
     ) -> Option<KeyAtRisk> {
@@ -152,6 +164,11 @@ impl Administration {
         } else if let Ok(object) = read_object.await {
             let object = object?;
             entry.availability = set.check_availability(register, &object).await;
+            if entry.availability == Availability::Lost
+                && self.may_be_restored(set, former, register, &object).await
+            {
+                entry.availability = Availability::Unavailable;
+            }
             if entry.has_undecodable_part() {
                 entry.availability = entry.availability.max(Availability::Unavailable);
             }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{Barrier, GetNodeStatus, SetSummary, SummarizeSet};
-use barrow_protocol::records::DECIDING_SET;
+use barrow_protocol::records::{DECIDING_SET, MoveRecord};
 use barrow_protocol::reports::{
     ClusterStatus, ConfigurationStatus, DiskStatus, Health, HolderHistogram, JsonReport,
     LATE_THRESHOLD, MoveStatus, NodeStatus, RepairStatus, SetStatus,
 };
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{DiskId, MemberSet, NodeId, Role, SET_SIZE, SetId, WRITE_QUORUM};
+use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -36,35 +37,36 @@ impl Administration {
     }
 
     async fn get_current_map_status(&self, barrier: Option<Instant>) -> ClusterStatus {
-        let (is_map_current, are_moves_current) =
+        let (is_map_current, record) =
             futures::join!(self.cluster.attempt_map_refresh(), self.attempt_move_refresh());
         let map = self.cluster.get_map();
         let move_epoch = self.cluster.get_membership().get_epoch();
-        let mut status = self.get_map_status(&map, barrier).await;
-        status.moves.is_current = are_moves_current;
+        let status = self.get_map_status(&map, record.as_ref(), barrier).await;
+        let are_moves_current = record.is_some();
         let can_settle = status.sets[DECIDING_SET.0 as usize].live_disk_count >= WRITE_QUORUM;
         if (is_map_current && are_moves_current && barrier.is_none()) || !can_settle {
             return status;
         }
         // An operator may remove the added nodes that the status omits, and the disks that it shows
         // as drained.
-        if self.cluster.settle_expansions().await.is_err() || self.refresh_moves().await.is_err() {
+        let settlement = self.cluster.settle_expansions().and_then(|()| self.refresh_moves());
+        let Ok(record) = settlement.await else {
             return ClusterStatus { health: status.health.max(Health::Unknown), ..status };
-        }
+        };
         let latest = self.cluster.get_map();
         if latest.epoch != map.epoch
             || self.cluster.get_membership().get_epoch() != move_epoch
             || !are_moves_current
         {
-            status = self.get_map_status(&latest, barrier).await;
+            return self.get_map_status(&latest, Some(&record), barrier).await;
         }
-        status.moves.is_current = true;
         status
     }
 
     async fn get_map_status(
         &self,
         map: &Arc<ClusterMap>,
+        record: Option<&MoveRecord>,
         barrier: Option<Instant>,
     ) -> ClusterStatus {
         let sets: Vec<_> = map.list_sets().map(|id| self.cluster.get_set(id)).collect();
@@ -93,8 +95,11 @@ impl Administration {
                     is_reset_pending: retirements.is_pending(SetId(status.set)),
                     ..status
                 });
-                let sets = sets.collect();
-                let moves = self.describe_moves(map.clone(), &nodes);
+                let sets: Vec<_> = sets.collect();
+                let moves = self.describe_moves(map.clone(), record, &nodes, &sets);
+                let nodes = map.list_nodes().zip(nodes);
+                let nodes = nodes.filter(|&(node, _)| !self.cluster.is_node_removed(node));
+                let nodes = nodes.map(|(_, status)| status).collect();
                 return combine_statuses(health, configuration, moves, nodes, sets);
             }
             sleep(pause).await;

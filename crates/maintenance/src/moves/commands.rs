@@ -1,19 +1,22 @@
-//! An operator's control of moves: drains, and the suspension of the automatic ones.
+//! An operator's control of moves: drains, the removal of nodes, and the suspension of spares.
 
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::MoveRecord;
+use barrow_protocol::reports::{NodeStatus, SpareState};
 use barrow_set_client::Retry;
 use barrow_types::version::Feature;
 use barrow_types::{DiskId, MoveCause, NodeId};
+use futures::future::join_all;
 
 use super::planner::Plan;
-use super::survey::Survey;
+use super::survey::{Member, Survey};
 use crate::administration::Administration;
 
-/// How long a command plans again while other moves change the record.
-const PLANNING_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a command plans again while other moves change the record, or a set checks its files.
+const PLANNING_TIMEOUT: Duration = Duration::from_secs(10);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MoveError {
@@ -21,6 +24,8 @@ pub enum MoveError {
     UpgradeUnfinished,
     #[error("nothing was drained, because {}", reasons.join("; "))]
     Refused { reasons: Vec<String> },
+    #[error("nothing was removed, because {}", reasons.join("; "))]
+    RemovalRefused { reasons: Vec<String> },
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -49,11 +54,31 @@ impl Administration {
     /// Reserves a spare for each member of `selection`, or for none. A member whose disk cannot be
     /// read moves at once, because nothing can be copied. The call can be repeated.
     pub async fn start_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
+        self.commit_command(|survey, _| plan_drains(survey, selection)).await
+    }
+
+    /// Removes all of `nodes` from the cluster for good, or none. The call can be repeated.
+    pub async fn remove_nodes(&self, nodes: &[NodeId]) -> Result<(), MoveError> {
+        self.commit_command(|survey, statuses| plan_removal(survey, statuses, nodes)).await
+    }
+
+    /// Commits the result of `create_plan`, which gets a survey and the statuses of its nodes.
+    async fn commit_command(
+        &self,
+        create_plan: impl Fn(&Survey, &[NodeStatus]) -> Result<MoveRecord, MoveError>,
+    ) -> Result<(), MoveError> {
         self.check_move_feature()?;
-        let mut retry = Retry::new(&self.cluster.environment, "planning a drain", PLANNING_TIMEOUT);
+        let mut retry = Retry::new(&self.cluster.environment, "planning moves", PLANNING_TIMEOUT);
         loop {
-            let (survey, _) = self.take_survey().await?;
-            let plan = plan_drains(&survey, selection)?;
+            let (survey, statuses) = self.take_survey().await?;
+            let plan = create_plan(&survey, &statuses)?;
+            let reasons = self.list_needed_sources(&survey, &plan).await;
+            if !reasons.is_empty() {
+                // The set may only be checking its files, or finishing a part.
+                let pause = retry.wait_for_delay(RECHECK_INTERVAL, StoreError::Contended).await;
+                pause.map_err(|_| MoveError::Refused { reasons })?;
+                continue;
+            }
             match self.commit_plan(&survey, &plan).await {
                 Err(error @ StoreError::Contended) => retry.wait_for_next_attempt(error).await?,
                 result => return Ok(result?),
@@ -61,12 +86,30 @@ impl Administration {
         }
     }
 
+    /// Describes the moves of `plan` that the mover would not make either, because data needs their sources.
+    async fn list_needed_sources(&self, survey: &Survey, plan: &MoveRecord) -> Vec<String> {
+        let has_moved =
+            |member: &&Member| survey.map.resolve_role(member.disk, &plan.membership).is_none();
+        let checks = survey.list_members().filter(has_moved).map(async |member| {
+            let name = survey.map.get_disk_name(member.disk);
+            (!self.are_parts_readable_without(member.role.set, survey.select_absent_members(member)).await).then(|| {
+                format!(
+                    "an open upload may need the shards on {name}; bring that disk back, or abort \
+                     the uploads that `barrow admin at-risk` lists"
+                )
+            })
+        });
+        join_all(checks).await.into_iter().flatten().collect()
+    }
+
     /// Ends the drains of `selection` that are not committed, and lets its nodes take members again.
     pub async fn cancel_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
         self.check_move_feature()?;
         let cancel = |record: &mut MoveRecord| {
             record.drains.retain(|&source, _| !selection.contains_disk(source));
-            record.drained_nodes.retain(|node| !selection.nodes.contains(node));
+            let MoveRecord { drained_nodes, removed_nodes, .. } = record;
+            drained_nodes
+                .retain(|node| !selection.nodes.contains(node) || removed_nodes.contains(node));
         };
         self.change_move_record(cancel).await?;
         Ok(())
@@ -81,7 +124,19 @@ impl Administration {
 fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord, MoveError> {
     let mut plan = Plan::new(survey);
     plan.record.drained_nodes.extend(&selection.nodes);
-    let mut reasons = Vec::new();
+    let is_spare = |&&disk: &&DiskId| {
+        let state = survey.spares.get(&disk).map(|spare| spare.state);
+        let departure = survey.record.membership.find_disk_move(disk);
+        survey.find_member(disk).is_none()
+            && !plan.record.drained_nodes.contains(&disk.node)
+            && (departure.is_none_or(|entry| entry.cause.is_source_reusable())
+                || matches!(state, Some(SpareState::Ready | SpareState::Receiving)))
+    };
+    let describe_spare = |&disk: &DiskId| {
+        let name = survey.map.get_disk_name(disk);
+        format!("{name} has no member, but can get one as a spare; unmount it, or drain its node")
+    };
+    let mut reasons = Vec::from_iter(selection.disks.iter().filter(is_spare).map(describe_spare));
     for member in survey.list_members().filter(|member| selection.contains_disk(member.disk)) {
         let result = plan.plan_move(member, MoveCause::Drain).and_then(|planned| {
             if member.is_out_of_service() && !member.serves_reads() {
@@ -96,4 +151,39 @@ fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord
         }
     }
     if reasons.is_empty() { Ok(plan.record) } else { Err(MoveError::Refused { reasons }) }
+}
+
+fn plan_removal(
+    survey: &Survey,
+    statuses: &[NodeStatus],
+    nodes: &[NodeId],
+) -> Result<MoveRecord, MoveError> {
+    let Survey { map, record, .. } = survey;
+    let find_obstacle = |&node: &NodeId| {
+        let mut departures =
+            record.membership.list_moves().filter(|entry| entry.source.node == node);
+        let reason = if survey.list_members().any(|member| member.disk.node == node) {
+            "still has members; drain it first"
+        } else if record.drains.values().any(|drain| drain.target.node == node) {
+            "is the target of a drain; drain it first"
+        } else if departures
+            .any(|entry| survey.sets[entry.set.0 as usize][entry.member].is_refilling())
+        {
+            "may have shards that their new disks still lack; wait for `barrow admin drain --wait`"
+        } else if statuses[node.0 as usize].error.is_none() {
+            "still runs; stop it first"
+        } else {
+            return None;
+        };
+        Some(format!("{} {reason}", map.get_node(node).name))
+    };
+    let remaining = nodes.iter().filter(|node| !record.removed_nodes.contains(node));
+    let reasons = Vec::from_iter(remaining.filter_map(find_obstacle));
+    if !reasons.is_empty() {
+        return Err(MoveError::RemovalRefused { reasons });
+    }
+    let mut plan = record.clone();
+    plan.drained_nodes.extend(nodes);
+    plan.removed_nodes.extend(nodes);
+    Ok(plan)
 }

@@ -5,7 +5,8 @@
 //! | `survey` | | The state of all members and spares at one time |
 //! | `planner` | | Chooses the spare for a member, without I/O |
 //! | `mover` | One node of set 0 | Times the outages, and commits moves |
-//! | `commands` | Any node | `drain`, and the suspension of automatic moves |
+//! | `commands` | Any node | `drain`, `remove-node`, and the suspension of automatic moves |
+//! | `former_disks` | Any node | Tells whether vacated disks may restore a lost object |
 //! | `report` | Any node | The moves in `barrow admin status` |
 //! | `spare` | Each disk without a member | Checks, fills or erases the disk |
 //! | `copy` | The target of a drain | Copies the source's shards before the move |
@@ -14,6 +15,7 @@
 
 pub(crate) mod commands;
 mod copy;
+pub(crate) mod former_disks;
 mod mover;
 mod planner;
 mod report;

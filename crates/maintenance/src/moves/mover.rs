@@ -33,7 +33,7 @@ const ERROR_RETENTION: Duration = Duration::from_mins(1);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Condition {
     OutOfService,
-    /// Its disk works, but is slow or returns errors.
+    /// Its disk is slow or returns errors, whether or not it is in service.
     Unreliable,
     /// A spare would give its set a better tolerance.
     Concentrated,
@@ -128,8 +128,14 @@ struct Pass<'a> {
 impl<'a> Pass<'a> {
     async fn add_takeovers(&mut self) {
         let mut outages = self.plan.list_outages();
-        outages
-            .retain(|member| self.timers.has_lasted(member, Condition::OutOfService, self.delay));
+        outages.retain(|member| {
+            let has_lasted =
+                |condition, duration| self.timers.has_lasted(member, condition, duration);
+            // A disk with many errors keeps leaving and resuming service, and cannot be drained either.
+            has_lasted(Condition::OutOfService, self.delay)
+                || (member.has_recent_errors()
+                    && has_lasted(Condition::Unreliable, self.delay + ERROR_RETENTION))
+        });
         let has_silent_node =
             outages.iter().any(|member| self.survey.silent_nodes.contains(&member.disk.node));
         let is_silence_confirmed = has_silent_node && self.confirm_silence().await;
@@ -149,8 +155,7 @@ impl<'a> Pass<'a> {
     async fn select_dispensable(&self, members: Vec<&'a Member>) -> Vec<&'a Member> {
         let check_member = async |member: &'a Member| {
             let set = member.role.set;
-            let peers = self.survey.list_peers(member).filter(|peer| peer.is_out_of_service());
-            let leaving = peers.chain([member]).map(|member| member.role.member).collect();
+            let leaving = self.survey.select_absent_members(member);
             let is_dispensable = if member.serves_reads() {
                 self.administration.can_stop_members(set, leaving, self.nodes).await
             } else {
@@ -205,7 +210,7 @@ impl<'a> Pass<'a> {
         // The set has one holder fewer until the target of its previous move has checked its files.
         let is_refilling = |peer: &Member| {
             let is_blocked = peer.status.as_ref().is_none_or(|disk| disk.repair.is_blocked);
-            peer.role.epoch > 0 && !peer.is_out_of_service() && !peer.is_refilled() && !is_blocked
+            peer.role.epoch > 0 && peer.is_refilling() && !is_blocked
         };
         let surveyed_epoch = self.survey.record.membership.get_set_epoch(set);
         copy.is_some_and(|copy| copy.is_finished)
@@ -229,10 +234,13 @@ impl<'a> Pass<'a> {
             } else {
                 continue;
             };
-            // A slow node or network makes many disks look unreliable, so those go one at a time.
+            // A slow network makes many disks look slow, and a bad controller gives errors to all
+            // disks of its node, so those go one at a time.
             let is_blocking = |drain: &PlannedMove| {
                 drain.role.set == member.role.set
-                    || (cause == MoveCause::DiskFault && drain.cause == cause)
+                    || (cause == MoveCause::DiskFault
+                        && drain.cause == cause
+                        && (!member.has_recent_errors() || drain.source.node == member.disk.node))
             };
             let set = member.role.set;
             if record.is_suspended

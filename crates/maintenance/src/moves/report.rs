@@ -8,10 +8,10 @@ use barrow_placement::{ClusterMap, Fit};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove};
 use barrow_protocol::reports::{
-    Departure, DrainStatus, MoveStatus, NodeStatus, Obstacle, Takeover,
+    Departure, DrainStatus, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
 use barrow_types::version::Feature;
-use barrow_types::{Membership, Move, WRITE_QUORUM};
+use barrow_types::{Membership, Move, READ_QUORUM, WRITE_QUORUM};
 use tokio::time::timeout;
 
 use super::planner::Plan;
@@ -22,17 +22,17 @@ use crate::administration::Administration;
 const REPORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Administration {
-    /// Learns of every move that was committed before the call.
-    pub(crate) async fn refresh_moves(&self) -> Result<(), StoreError> {
-        if self.cluster.versions.has_feature(Feature::MEMBER_MOVES) {
-            self.read_move_record().await?;
+    /// Learns of every move that was committed before the call, and returns the record.
+    pub(crate) async fn refresh_moves(&self) -> Result<MoveRecord, StoreError> {
+        match self.cluster.versions.has_feature(Feature::MEMBER_MOVES) {
+            true => self.read_move_record().await,
+            false => Ok(MoveRecord::default()),
         }
-        Ok(())
     }
 
-    /// Like [`Self::refresh_moves`]. Returns false if the deciding set does not answer promptly.
-    pub(crate) async fn attempt_move_refresh(&self) -> bool {
-        matches!(timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await, Ok(Ok(())))
+    /// Like [`Self::refresh_moves`]. Returns `None` if the deciding set does not answer promptly.
+    pub(crate) async fn attempt_move_refresh(&self) -> Option<MoveRecord> {
+        timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await.ok()?.ok()
     }
 
     /// Also counts the configured disks of nodes that do not answer, which are no use as spares.
@@ -48,12 +48,19 @@ impl Administration {
         disks.len()
     }
 
-    /// `nodes` is indexed by node id.
-    pub(crate) fn describe_moves(&self, map: Arc<ClusterMap>, nodes: &[NodeStatus]) -> MoveStatus {
+    /// `nodes` is indexed by node id. `current` is the record, if it was read before they answered. A
+    /// later value could lack the drain of a disk that they still show as a member.
+    pub(crate) fn describe_moves(
+        &self,
+        map: Arc<ClusterMap>,
+        current: Option<&MoveRecord>,
+        nodes: &[NodeStatus],
+        sets: &[SetStatus],
+    ) -> MoveStatus {
         let known = self.cluster.get_known_move_record().unwrap_or_default();
         let membership = Membership::clone(&self.cluster.get_membership());
-        let survey =
-            &Survey::new(map, MoveRecord { membership, ..MoveRecord::clone(&known) }, nodes);
+        let record = MoveRecord { membership, ..current.unwrap_or(&known).clone() };
+        let survey = &Survey::new(map, record, nodes);
         let plan = Plan::new(survey);
         let Survey { map, record, .. } = survey;
         let is_concentrated = |member: &&Member| {
@@ -62,14 +69,17 @@ impl Administration {
         };
         let concentrated = survey.list_members().filter(is_concentrated);
         let moves = record.membership.list_moves();
-        let drained_nodes = map.list_nodes().filter(|node| record.drained_nodes.contains(node));
+        let moves = moves.filter(|entry| !record.removed_nodes.contains(&entry.source.node));
+        let drained_nodes = map.list_nodes().filter(|node| {
+            record.drained_nodes.contains(node) && !record.removed_nodes.contains(node)
+        });
         MoveStatus {
-            is_current: false,
+            is_current: current.is_some(),
             is_suspended: record.is_suspended,
             spare_delay_seconds: self.cluster.config.repair.spare_delay.as_secs(),
             spare_count: self.count_spares(survey),
             ready_spare_count: plan.list_free_spares().count(),
-            takeovers: list_takeovers(survey),
+            takeovers: list_takeovers(survey, sets),
             drains: record.drains.values().map(|drain| describe_drain(survey, drain)).collect(),
             drained_nodes: drained_nodes.map(|node| map.get_node(node).name.clone()).collect(),
             departures: moves.filter_map(|entry| describe_departure(survey, entry)).collect(),
@@ -78,14 +88,17 @@ impl Administration {
     }
 }
 
-fn list_takeovers(survey: &Survey) -> Vec<Takeover> {
+fn list_takeovers(survey: &Survey, sets: &[SetStatus]) -> Vec<Takeover> {
     let deciding_members = survey.sets[DECIDING_SET.0 as usize].iter();
     let can_decide = deciding_members.filter(|member| member.is_working()).count() >= WRITE_QUORUM;
     let mut plan = Plan::new(survey);
     let mut takeovers = Vec::new();
     for member in plan.list_outages() {
         let planned = plan.plan_takeover(member);
+        let uploads = sets[member.role.set.0 as usize].uploads.by_live_holders;
+        let has_unreadable_upload = uploads[..READ_QUORUM].iter().any(|&count| count > 0);
         let planned = planned.and_then(|planned| match can_decide {
+            true if has_unreadable_upload => Err(Obstacle::PartsNeeded),
             true => Ok(planned),
             false => Err(Obstacle::NoDecidingSet),
         });

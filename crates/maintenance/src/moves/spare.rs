@@ -160,6 +160,14 @@ impl Spare<'_> {
             let reason = format!("it is from before the reset of set {}", set_id.0);
             return Err(ClosedDisk::new(DiskState::Foreign, reason));
         }
+        if label.optional.membership.find_disk_move(self.slot.id) != Some(&departure) {
+            // Otherwise the disk would vote again after a start at which no peer tells of the move.
+            let mut updated = label.clone();
+            updated.optional.membership.merge_membership(&cluster.get_membership());
+            return Ok(self
+                .watch_for_stall(self.slot.get_io().replace_label(label, updated))
+                .await?);
+        }
         self.publish_state(SpareState::Vacated, None);
         if !departure.cause.is_source_reusable() {
             return Ok(());

@@ -10,8 +10,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::SurveyNode;
 use barrow_protocol::records::{DECIDING_SET, MOVES_REGISTER, MoveRecord};
 use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareStatus};
+use barrow_runtime::audit_layout_change;
 use barrow_set_client::CallError;
-use barrow_types::{DiskId, NodeId, Role, SetId};
+use barrow_types::{DiskId, MemberSet, Move, NodeId, Role, SetId};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -32,6 +33,10 @@ impl Member {
         self.status.as_ref().is_some_and(DiskStatus::is_working)
     }
 
+    pub fn has_recent_errors(&self) -> bool {
+        self.status.as_ref().is_some_and(|disk| disk.has_recent_errors)
+    }
+
     /// A disk that catches up without errors needs only time, and a full one only space.
     pub fn is_out_of_service(&self) -> bool {
         self.status.as_ref().is_none_or(|disk| {
@@ -47,6 +52,11 @@ impl Member {
         self.status.as_ref().is_some_and(|disk| {
             (disk.state == DiskState::Serving || disk.serves_only_reads) && !disk.is_stalled
         })
+    }
+
+    /// Returns whether the disk is in service, but is not known to have everything yet.
+    pub fn is_refilling(&self) -> bool {
+        !self.is_out_of_service() && !self.is_refilled()
     }
 
     /// Returns whether the disk works, has checked its files and lacks no object.
@@ -118,6 +128,12 @@ impl Survey {
         self.sets[set.0 as usize].iter().filter(move |peer| peer.role.member != index)
     }
 
+    /// Returns `member`, and those of its peers that are out of service.
+    pub fn select_absent_members(&self, member: &Member) -> MemberSet {
+        let peers = self.list_peers(member).filter(|peer| peer.is_out_of_service());
+        peers.chain([member]).map(|member| member.role.member).collect()
+    }
+
     pub fn count_working_peers(&self, member: &Member) -> usize {
         self.list_peers(member).filter(|peer| peer.is_working()).count()
     }
@@ -182,6 +198,14 @@ impl Administration {
             let target = survey.map.get_disk_name(entry.target);
             tracing::warn!(set = entry.set.0, source, target, ?entry.cause, "a member has moved");
             metrics::counter!("barrow_member_moves_total").increment(1);
+            let Move { set: SetId(set), cause, .. } = entry;
+            audit_layout_change(
+                "move_member",
+                format!("set {set}: from {source} to {target}, because of {cause:?}"),
+            );
+        }
+        for &node in plan.removed_nodes.difference(&survey.record.removed_nodes) {
+            audit_layout_change("remove_node", &survey.map.get_node(node).name);
         }
         self.survey_nodes(&survey.map, plan).await;
         Ok(())

@@ -44,6 +44,7 @@ impl Administration {
         let mut result = SearchResult::default();
         for path in paths {
             let nodes = self.cluster.get_largest_map().list_nodes();
+            let nodes = nodes.filter(|&node| !self.cluster.is_node_removed(node));
             let calls = nodes.map(|node| (node, create_call(OldVolume::Path(path.clone()))));
             let found = self.search_volumes(calls.collect()).await;
             if found.disks.is_empty() {

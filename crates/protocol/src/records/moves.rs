@@ -32,6 +32,8 @@ pub struct MoveRecord {
     pub drains: BTreeMap<DiskId, PlannedMove>,
     /// The nodes that an operator has drained. No member moves to them.
     pub drained_nodes: BTreeSet<NodeId>,
+    /// The drained nodes that are gone for good. No node calls them or reports them.
+    pub removed_nodes: BTreeSet<NodeId>,
     /// Whether only an operator's drains move members.
     pub is_suspended: bool,
 }

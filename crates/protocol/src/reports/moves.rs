@@ -97,6 +97,8 @@ pub enum Obstacle {
     TooFewPeers,
     #[error("it still serves reads, and fewer than 9 other disks of its set work")]
     SourceNeeded,
+    #[error("a part of an open upload cannot be read without it")]
+    PartsNeeded,
     #[error("set 0, which decides all moves, does not accept writes")]
     NoDecidingSet,
     #[error("no spare is ready")]

@@ -24,7 +24,9 @@ impl Cluster {
         // The nodes of one set normally decide, so the others are asked only from the second step.
         let (map, set) = (self.get_map(), self.get_local_set());
         let is_in_set = |&node: &NodeId| set.get_disks().iter().any(|disk| disk.node == node);
-        let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = map.list_nodes().partition(is_in_set);
+        let nodes = self.list_present_nodes();
+        let node_count = nodes.len();
+        let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_in_set);
         let mut batches = [set_nodes, other_nodes].into_iter();
         // A node refuses the empty request, but any reply shows that it is reachable.
         let probe_node =
@@ -47,7 +49,7 @@ impl Cluster {
                     continue;
                 }
                 reachable.insert(node);
-                if !is_isolated(&map, &self.get_membership(), &reachable) {
+                if !is_isolated(&map, &self.get_membership(), node_count, &reachable) {
                     return false;
                 }
             }
@@ -56,15 +58,19 @@ impl Cluster {
     }
 }
 
-fn is_isolated(map: &ClusterMap, membership: &Membership, reachable: &BTreeSet<NodeId>) -> bool {
+fn is_isolated(
+    map: &ClusterMap,
+    membership: &Membership,
+    node_count: usize,
+    reachable: &BTreeSet<NodeId>,
+) -> bool {
     let count_members = |set| {
         map.resolve_members(set, membership)
             .iter()
             .filter(|disk| reachable.contains(&disk.node))
             .count()
     };
-    2 * reachable.len() < map.list_nodes().len()
-        && map.list_sets().all(|set| count_members(set) < READ_QUORUM)
+    2 * reachable.len() < node_count && map.list_sets().all(|set| count_members(set) < READ_QUORUM)
 }
 
 #[cfg(test)]
@@ -79,8 +85,18 @@ mod tests {
             let map = ClusterMap::new_uniform(ClusterId([0; 16]), node_count, 1).unwrap();
             let nodes = map.get_members(SetId(0)).map(|disk| disk.node);
             let take_nodes = |count| nodes.into_iter().take(count).collect();
-            assert!(is_isolated(&map, &Membership::default(), &take_nodes(required_count - 1)));
-            assert!(!is_isolated(&map, &Membership::default(), &take_nodes(required_count)));
+            assert!(is_isolated(
+                &map,
+                &Membership::default(),
+                node_count,
+                &take_nodes(required_count - 1)
+            ));
+            assert!(!is_isolated(
+                &map,
+                &Membership::default(),
+                node_count,
+                &take_nodes(required_count)
+            ));
         }
     }
 }

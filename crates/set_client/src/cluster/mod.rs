@@ -17,8 +17,8 @@ use barrow_protocol::records::MoveRecord;
 use barrow_rpc::Transport;
 use barrow_runtime::Environment;
 use barrow_types::version::NodeVersions;
-use barrow_types::{DiskId, Membership, NodeId, Retirements, SetGeneration, SetId};
-use futures::future::join_all;
+use barrow_types::{Membership, NodeId, Retirements, SetGeneration, SetId};
+use futures::future::{Either, join_all, ready};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
 
@@ -162,7 +162,7 @@ impl Cluster {
         self.view.read().active_set_count
     }
 
-    /// Returns a set that has a member on this node, or had one if the node has none now.
+    /// Returns a set that has a member on this node, or any set if the node has none.
     pub fn get_local_set(&self) -> SetClient {
         self.select_local_set(0)
     }
@@ -173,8 +173,7 @@ impl Cluster {
         let roles = view.local_roles.values();
         let role = roles.clone().nth(index % roles.len().max(1));
         role.and_then(|role| view.find_possible_set(role.set)).unwrap_or_else(|| {
-            let (set, _) = self.map.locate_disk(DiskId { node: self.node, index: 0 });
-            view.find_possible_set(set).expect("the configured map has this node's sets")
+            view.sets[(self.node.0 as usize + index) % view.active_set_count].clone()
         })
     }
 
@@ -183,7 +182,10 @@ impl Cluster {
         node: NodeId,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + Send + use<C> {
-        self.nodes.call_node(node, call)
+        match self.is_node_removed(node) {
+            true => Either::Left(ready(Err(CallError::NodeRemoved))),
+            false => Either::Right(self.nodes.call_node(node, call)),
+        }
     }
 
     /// Returns the nodes on which `call` failed.
@@ -191,9 +193,9 @@ impl Cluster {
         &self,
         call: &impl NodeCall<Reply = ()>,
     ) -> Vec<(NodeId, CallError)> {
-        let nodes = self.get_map().list_nodes();
-        let replies = join_all(nodes.clone().map(|node| self.call_node(node, call))).await;
-        let replies = nodes.zip(replies);
+        let nodes = self.list_present_nodes();
+        let replies = join_all(nodes.iter().map(|&node| self.call_node(node, call))).await;
+        let replies = nodes.into_iter().zip(replies);
         replies.filter_map(|(node, reply)| Some((node, reply.err()?))).collect()
     }
 

@@ -106,6 +106,23 @@ impl Cluster {
         *self.move_record.lock() = Some(Arc::new(record.clone()));
     }
 
+    /// Returns whether this node has learned that an operator has removed `node`.
+    pub fn is_node_removed(&self, node: NodeId) -> bool {
+        self.move_record.lock().as_ref().is_some_and(|record| record.removed_nodes.contains(&node))
+    }
+
+    /// Returns the nodes of the latest map that have not been removed.
+    pub fn list_present_nodes(&self) -> Vec<NodeId> {
+        self.get_map().list_nodes().filter(|&node| !self.is_node_removed(node)).collect()
+    }
+
+    pub fn count_present_nodes(&self) -> usize {
+        let record = self.get_known_move_record();
+        let removed_count = record.map_or(0, |record| record.removed_nodes.len());
+        // The record may name nodes of an expansion that the map still lacks.
+        self.get_map().list_nodes().len().saturating_sub(removed_count).max(1)
+    }
+
     /// Returns the latest argument of [`Self::adopt_move_record`].
     pub fn get_known_move_record(&self) -> Option<Arc<MoveRecord>> {
         self.move_record.lock().clone()

@@ -129,7 +129,8 @@ impl Cluster {
     pub async fn raise_version_on_all_nodes(&self) -> Result<(), UpgradeError> {
         let survey = self.survey_versions().await;
         survey.check_programs(self.versions.get_newest_version())?;
-        if let Some(&node) = survey.list_absent_nodes().first() {
+        let mut absent_nodes = survey.list_absent_nodes().into_iter();
+        if let Some(node) = absent_nodes.find(|&node| !self.is_node_removed(node)) {
             return Err(UpgradeError::AbsentNode { node: survey.map.get_node(node).name.clone() });
         }
         self.raise_version(ABSENCE_TIMEOUT).await

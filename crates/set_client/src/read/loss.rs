@@ -42,8 +42,11 @@ impl SetClient {
     ) -> StoreError {
         let StoreError::NoQuorum { set, .. } = error else { return error };
         let upload = UploadRef { register, id: object.upload_id };
+        // `barrow admin at-risk` asks the disks that members have left. A read only assumes the best.
+        let has_moved = |&member: &MemberIndex| !self.list_former_disks(member).is_empty();
+        let moved = MemberSet::ALL.iter().filter(has_moved).collect();
         let is_lost = async {
-            self.check_availability(register, object).await == Availability::Lost
+            self.check_availability_with(register, object, moved).await == Availability::Lost
                 && matches!(self.read_version(upload).await, Ok(Some(_)))
         };
         match timeout(EXPLANATION_TIMEOUT, is_lost).await {
@@ -59,12 +62,23 @@ impl SetClient {
         register: RegisterId,
         object: &ObjectInfo,
     ) -> Availability {
+        self.check_availability_with(register, object, MemberSet::EMPTY).await
+    }
+
+    /// Like [`Self::check_availability`]. The members in `restorable` may still get any file back.
+    pub async fn check_availability_with(
+        &self,
+        register: RegisterId,
+        object: &ObjectInfo,
+        restorable: MemberSet,
+    ) -> Availability {
         // A read of 0 bytes needs no file.
         let (1.., &ObjectData::Sharded { manifest: hash, .. }) = (object.size, &object.data) else {
             return Availability::Readable;
         };
         let upload = UploadRef { register, id: object.upload_id };
         let (inventories, silent) = self.collect_file_lists(upload, InventoryKind::Readable).await;
+        let silent = silent | restorable;
         let select_members = |has_file: &dyn Fn(&Inventory) -> bool| -> MemberSet {
             inventories.iter().filter(|(_, it)| has_file(it)).map(|(&member, _)| member).collect()
         };

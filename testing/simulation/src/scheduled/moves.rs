@@ -128,6 +128,13 @@ fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
         let id = abandon_upload(workload, key).await?.context("the upload failed")?;
         let parts = list_parts(workload, key, id).await.result?;
         ensure!(!parts.is_empty(), "the upload has no part");
+        // The gateway would otherwise deliver the shards that it has kept for the other members.
+        world.nodes.iter().for_each(|&node| world.restart_node(node));
+        wait_until("all disks serve", async || {
+            let is_serving = world.sets[0].disks.iter().all(|&disk| world.is_serving(disk));
+            Ok(is_serving.then_some(()).context("a disk is starting"))
+        })
+        .await?;
         let set_failure = |is_dead| {
             let drives = world.sets[0].drives[7..9].iter();
             drives.for_each(|drive| drive.change_faults(|faults| faults.is_dead = is_dead));

@@ -46,7 +46,7 @@ impl TrafficHistory {
             let after_unix_seconds = cursors.get(&node).copied().unwrap_or(0);
             (node, client.call_node(node, &GetTrafficHistory { after_unix_seconds }).await)
         };
-        let replies = join_all(client.map.list_nodes().map(fetch_samples)).await;
+        let replies = join_all(client.list_nodes().map(fetch_samples)).await;
         anyhow::ensure!(replies.iter().any(|(_, reply)| reply.is_ok()), "no node answers");
         for (node, reply) in replies {
             for (unix_seconds, sample) in reply.unwrap_or_default() {
@@ -65,7 +65,7 @@ impl TrafficHistory {
         self.sums = self.sums.split_off(&(end_unix_seconds - HISTORY_SECONDS));
         let samples = self.sums.range(..=end_unix_seconds).map(|(&time, &sum)| (time, sum));
         let (samples, sample_seconds) = (samples.collect(), SAMPLE_SECONDS);
-        let node_count = client.map.list_nodes().len();
+        let node_count = client.list_nodes().len();
         Ok(TrafficReport { end_unix_seconds, sample_seconds, node_count, samples })
     }
 }

@@ -25,15 +25,15 @@ const KEEP_DISK: &str = "Correct the fault if you can, but do not erase or disca
 pub fn list_hardware_problems(
     cluster: &ClusterStatus,
     gateways: &[GatewayStatus],
-    rpc_addresses: &[String],
+    rpc_addresses: &BTreeMap<String, String>,
 ) -> Vec<Problem> {
     let nodes = cluster.nodes.iter();
     let mut problems = Vec::new();
-    for (index, node) in nodes.clone().enumerate() {
+    for node in nodes.clone() {
         if node.disks.is_empty() && cluster.moves.drained_nodes.contains(&node.name) {
             continue;
         }
-        problems.extend(find_node_problem(node, gateways, rpc_addresses.get(index)));
+        problems.extend(find_node_problem(node, gateways, rpc_addresses.get(&node.name)));
         problems.extend(find_restart_problem(node));
         problems.extend(
             node.workers.iter().filter_map(|worker| find_worker_problem(&node.name, worker)),
@@ -85,7 +85,7 @@ fn find_node_problem(
              an upgrade, install that."
         } else if node.disks.is_empty() {
             "Spares have taken over its members. Repair the node, whose disks then become spares, \
-             or retire it with `barrow admin drain NODE`."
+             or remove it with `barrow cluster remove-node NODE`."
         } else {
             "Check the node's power and network, and `systemctl status barrow` on it. Its disks \
              catch up by themselves."

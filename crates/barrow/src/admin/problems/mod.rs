@@ -8,6 +8,7 @@ mod retirement;
 mod sets;
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use barrow_admin::calls::GatewayStatus;
@@ -69,11 +70,11 @@ impl fmt::Display for Problem {
     }
 }
 
-/// Returns the most severe problems first. `rpc_addresses` is indexed by node.
+/// Returns the most severe problems first. `rpc_addresses` has them by the names of their nodes.
 pub fn list_problems(
     cluster: &ClusterStatus,
     gateways: &[GatewayStatus],
-    rpc_addresses: &[String],
+    rpc_addresses: &BTreeMap<String, String>,
 ) -> Vec<Problem> {
     let mut problems = sets::list_set_problems(cluster);
     problems.extend(requests::list_request_problems(cluster, gateways));

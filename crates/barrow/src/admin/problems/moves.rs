@@ -74,6 +74,9 @@ fn describe_takeover(moves: &MoveStatus, takeover: &Takeover) -> Option<Problem>
         Obstacle::TooFewPeers | Obstacle::SourceNeeded | Obstacle::NoDecidingSet => {
             "Bring back the other disks, or replace the dead ones in their bays."
         }
+        Obstacle::PartsNeeded => {
+            "Bring back the disk, or abort the uploads that `barrow admin at-risk` lists."
+        }
         Obstacle::NoSpare
         | Obstacle::SparesTooSmall
         | Obstacle::SparesTooClose

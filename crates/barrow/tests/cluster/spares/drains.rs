@@ -99,3 +99,93 @@ async fn drain_is_refused_with_the_reason() -> Result<()> {
     assert_eq!(cluster.get_status().await?["moves"]["drained_nodes"], Value::Array(Vec::new()));
     Ok(())
 }
+
+/// The only other old disks have missed the move, so their start numbers do not reveal it.
+#[tokio::test]
+async fn reset_does_not_count_the_database_of_a_vacated_disk() -> Result<()> {
+    let (cluster, _) = start_with_masters(configure_drains().with_disks_per_node(2)).await?;
+    let status = cluster.get_status().await?;
+    let ids = status["sets"][1]["disks"].as_array().context("the status lacks set 1")?;
+    let ids = Vec::from_iter(ids.iter().filter_map(Value::as_str));
+    for id in &ids[..4] {
+        cluster.set_fault(id, "--error-rate 1").await?;
+    }
+    wait_for_status(&cluster, "4 disks have failed", |status| {
+        list_entries(&status["problems"], "condition")
+            .iter()
+            .filter(|&&name| name == "failed")
+            .count()
+            == 4
+    })
+    .await?;
+    cluster.run_command(&["admin", "drain", ids[0]]).await?;
+    wait_for_status(&cluster, "the target serves", |status| {
+        status["sets"][1]["live_disk_count"] == 9
+    })
+    .await?;
+    let status = cluster.get_status().await?;
+    let target = list_entries(&status["moves"]["departures"], "target")[0];
+
+    cluster.kill_nodes(0..12).await?;
+    for id in ids[4..].iter().chain([&target]) {
+        cluster.find_disk(id)?.wipe_files()?;
+    }
+    cluster.start_nodes(0..12).await?;
+    let source = format!("--from={}", cluster.find_disk(ids[0])?.path.display());
+    wait_until("the reset refuses the vacated disk", || async {
+        let command = ["admin", "reset-set", "1", &source, "--accept-data-loss"];
+        let output = cluster.try_command(&command).await?;
+        let error = String::from_utf8(output.stderr)?;
+        assert!(!output.status.success(), "the reset has trusted the vacated disk");
+        Ok(error.contains("has 3 old disks")
+            && error.contains("its replacement has the later ones"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn drain_of_silent_nodes_is_refused_while_an_open_upload_needs_them() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_drains()).await?;
+    let client = cluster.create_node_client(0);
+    let (upload, content) = (client.create_upload(BUCKET, "open").await?, Content::new(9, MIB));
+    cluster.kill_nodes(1..4).await?;
+    let part = client.upload_part(&upload, 1, content).await?;
+    // The gateway would otherwise deliver the shards that it has kept for the other members.
+    cluster.kill_nodes([0, 10, 11]).await?;
+    cluster.start_nodes(0..4).await?;
+    wait_for_status(&cluster, "10 disks serve", |status| {
+        status["sets"][0]["live_disk_count"] == 10
+    })
+    .await?;
+    let output = cluster.try_command(&["admin", "drain", "node10", "node11"]).await?;
+    let error = String::from_utf8(output.stderr)?;
+    assert!(error.contains("an open upload may need the shards on node10/disk0"), "{error}");
+
+    cluster.start_nodes(10..12).await?;
+    cluster.wait_until_healthy().await?;
+    let client = cluster.create_client();
+    client.complete_upload(&upload, &[part]).await?;
+    Ok(client.verify_object(BUCKET, "open", content).await?)
+}
+
+#[tokio::test]
+async fn vacated_disk_does_not_serve_although_no_other_node_tells_of_its_move() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_drains()).await?;
+    cluster.kill_node(5).await?;
+    cluster.run_command(&["admin", "drain", "node5", "--wait"]).await?;
+    cluster.start_node(5).await?;
+    let is_vacated = |status: &Value| find_spare_state(status, "node5/disk0") == Some("vacated");
+    wait_for_status(&cluster, "the node has learned of the move", is_vacated).await?;
+    cluster.kill_nodes(0..12).await?;
+    cluster.start_node(5).await?;
+    wait_for_status(&cluster, "the disk is still vacated", is_vacated).await
+}
+
+#[tokio::test]
+async fn drain_of_a_spare_is_refused() -> Result<()> {
+    let (cluster, _) = start_cluster_with(configure_drains()).await?;
+    let output = cluster.try_command(&["admin", "drain", "node5/spare0", "--wait"]).await?;
+    let error = String::from_utf8(output.stderr)?;
+    assert!(error.contains("node5/spare0 has no member, but can get one"), "{error}");
+    Ok(())
+}

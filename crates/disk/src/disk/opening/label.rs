@@ -51,7 +51,7 @@ fn verify_label(file_system: &dyn FileSystem, expected: Label) -> DiskResult<()>
 
 /// Like [`update_label`], but also works without a free block: the label then takes some of the
 /// blocks that the register log has preallocated. The registers must be closed.
-pub(super) fn update_label_at_opening(
+pub(crate) fn update_label_at_opening(
     file_system: &dyn FileSystem,
     label: &Label,
 ) -> DiskResult<()> {

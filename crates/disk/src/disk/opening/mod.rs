@@ -10,7 +10,7 @@ use std::io::ErrorKind;
 
 use barrow_types::encoding::{DecodeError, Versioned};
 
-use self::label::update_label_at_opening;
+pub(crate) use self::label::update_label_at_opening;
 use crate::bad_sectors::read_around_bad_sectors;
 use crate::disk::temporary::TemporaryFiles;
 use crate::disk::uploads::{DamageRecord, FailedReadRecord, UndecodableRecord};

@@ -13,7 +13,8 @@ function createProblemRow({ severity, subject, condition, path, set, cause, next
     createElement("span", {}, createBadge(condition, severity)),
     createElement("span", { class: "subject" },
       createElement("strong", {}, subject),
-      set === null ? null : createElement("span", { class: "note" }, ` set ${set} `),
+      " ",
+      set === null ? null : createElement("span", { class: "note" }, `set ${set} `),
       path === null ? null : createElement("code", {}, path)),
     createElement("span", { class: "cause" }, cause),
     createElement("span", { class: "next-step" }, ...formatCommands(nextStep)));
