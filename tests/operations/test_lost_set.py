@@ -1,7 +1,9 @@
 """The documented procedures for a lost set, as they are printed."""
 
 import json
+import shutil
 
+import pytest
 from cluster import run_cluster, wait_until
 from procedures import (
     Site,
@@ -57,6 +59,7 @@ def test_one_old_disk_restores_every_master():
         assert all(read_object(s3, "masters", name) == contents[name] for name in contents)
 
 
+@pytest.mark.skipif(not shutil.which("aws2"), reason="version 2 of the AWS CLI is not on PATH")
 def test_deleted_master_is_exported_and_copied_back_beside_a_later_write():
     contents = {f"master{index}": bytes([index]) * 100_000 for index in range(20)}
     with deploy_site(SETTINGS, disk_count=6) as site:
@@ -83,7 +86,7 @@ def test_deleted_master_is_exported_and_copied_back_beside_a_later_write():
         assert sorted(row[2] for row in rows) == [deleted_key, replaced_key]
         for name, bucket, key, *_ in rows:
             target = {"objects/UPLOAD_ID": name, "masters/film/master.mov": f"{bucket}/{key}"}
-            site.run_commands(copy, target)
+            site.run_commands(copy, target | {"aws s3": "aws2 s3"})
         assert all(read_object(s3, "plain", name) == contents[name] for name in contents)
 
 
