@@ -25,7 +25,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) async fn report_packets(socket: BorrowedFd<'_>, state: &ConnectionState) -> Infallible {
     let mut completions = state.completion_watch.subscribe();
     loop {
-        _ = completions.changed().await;
+        _ = completions.wait_for(|watch| watch.strong_count() > 0).await;
         // After an error, the Complete counts as one whose client may have left.
         _ = enable_keepalive(socket);
         loop {
