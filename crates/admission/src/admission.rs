@@ -172,6 +172,16 @@ impl Permit {
         self.admission.state.lock().scheduler.record_failed_set(self.ticket, set);
     }
 
+    /// Admits the next request before this one ends. The body must be stored and its buffers freed,
+    /// and the request must not return to the queue.
+    pub fn release_permit(&self) {
+        let mut state = self.admission.state.lock();
+        if state.requests.remove(&self.ticket).is_some() {
+            state.scheduler.remove_request(self.ticket, Instant::now());
+            state.publish_decisions();
+        }
+    }
+
     /// Gives up the permit of a request whose set turned out to have no room, and waits for another
     /// until the request's original deadline.
     pub async fn return_to_queue(self) -> Result<Self, Refusal> {
@@ -236,10 +246,6 @@ impl State {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut state = self.admission.state.lock();
-        if state.requests.remove(&self.ticket).is_some() {
-            state.scheduler.remove_request(self.ticket, Instant::now());
-            state.publish_decisions();
-        }
+        self.release_permit();
     }
 }

@@ -37,16 +37,16 @@ impl PolicyReading {
         WritePolicy { now: self.get_time(Instant::now()), ..self.policy }
     }
 
-    /// Waits until the second after that of `previous_date` has begun. An object that is published
-    /// then has an HTTP date of its own, by which a client can resume a download.
-    pub async fn wait_for_next_second(&self, previous_date: Option<Timestamp>) {
-        let Some(previous_date) = previous_date else { return };
-        let next_second = Timestamp((previous_date.0 / 1000 + 1) * 1000);
+    /// Returns the time until the second after that of `previous_date`, unless that has begun. An
+    /// object that is published then has an HTTP date of its own, by which a client can resume a download.
+    pub fn find_date_delay(&self, previous_date: Option<Timestamp>) -> Option<Duration> {
+        let next_second = Timestamp((previous_date?.0 / 1000 + 1) * 1000);
         let delay = next_second.duration_since(self.get_time(Instant::now()));
-        if !delay.is_zero() && delay <= MAX_DATE_DELAY {
-            mark_rare_branch!("a publication waits for a second of its own");
-            tokio::time::sleep(delay).await;
+        if delay.is_zero() || delay > MAX_DATE_DELAY {
+            return None;
         }
+        mark_rare_branch!("a publication waits for a second of its own");
+        Some(delay)
     }
 
     /// Converts `instant` to the clock of the set.

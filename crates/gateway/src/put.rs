@@ -184,7 +184,11 @@ impl Put {
         let policy = gateway.read_policy(key).await?;
         manifest.wait_for_quorum().await?;
         manifest.wait_for_stragglers(self.started_at.elapsed()).await;
-        policy.wait_for_next_second(self.previous_date).await;
+        if let Some(delay) = policy.find_date_delay(self.previous_date) {
+            // The body is stored, so other bodies need not share this wait.
+            permit.release_permit();
+            tokio::time::sleep(delay).await;
+        }
         body.repeat_key_check().await?;
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;

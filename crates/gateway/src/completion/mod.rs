@@ -178,7 +178,9 @@ impl Completion {
             self.gateway.check_known_revocations(key_id)?;
         }
         let policy = self.gateway.read_policy(key).await?;
-        policy.wait_for_next_second(self.previous_date).await;
+        if let Some(delay) = policy.find_date_delay(self.previous_date) {
+            tokio::time::sleep(delay).await;
+        }
         let receipts = manifest.get_receipts();
         let publish = |record: &mut KeyRecord, starts: &StartVector| {
             // If too many holders have started again, the next epoch takes a new inventory.

@@ -138,7 +138,7 @@ impl Body for ClientBody {
             assert!(is_exact, "a copy has read wrong bytes from its source");
             return Ok(chunk);
         }
-        let length = self.random.generate_in(1..=self.length).min(self.payload.bytes.len());
+        let length = self.random.generate_in(1..=self.length.max(1)).min(self.payload.bytes.len());
         Ok((length > 0).then(|| self.payload.bytes.split_to(length)))
     }
 

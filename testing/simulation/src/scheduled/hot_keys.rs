@@ -18,7 +18,7 @@ use barrow_protocol::records::{
 use barrow_set_client::run_as_deferrable;
 use barrow_types::{NodeId, RegisterId, SET_SIZE};
 use futures::future::{select, try_join_all};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ONE_SET, delay_method, drop_calls, run_test, run_test_with_parameters};
 use crate::client::{Payload, create_deadlines, send_request_to};
@@ -172,6 +172,27 @@ fn writers_of_a_contended_key_leave_most_permits_free() -> Result<()> {
         try_join_all(puts).await?;
         assert_eq!(world.get_endpoint(node).admission.get_status().permits_in_use_peak, 2);
         Ok(())
+    })
+}
+
+#[test]
+fn put_that_waits_for_its_own_date_holds_no_permit() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, node) = (workload.world, workload.world.nodes[0]);
+        let put_object = async |size| {
+            let request = PutRequest::new(workload.keys[0].name.clone());
+            let payload = Payload::generate_with_size(&world.random, size);
+            send_request_to(world, node, async |it| it.put_object(request, payload).await).await
+        };
+        // The first replacement ends as a second begins, so the next one waits for most of that second.
+        for size in [0, 20_000, 0] {
+            put_object(size).await?;
+        }
+        let mut replacement = pin!(put_object(20_000));
+        let early_result = timeout(Duration::from_millis(500), &mut replacement).await;
+        ensure!(early_result.is_err(), "the replacement has not waited: {early_result:?}");
+        assert_eq!(world.get_endpoint(node).admission.get_status().permits_in_use, 0);
+        Ok(replacement.await.map(drop)?)
     })
 }
 
