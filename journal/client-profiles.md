@@ -62,10 +62,18 @@ call, so an ambiguous PutObject stores its body before the swap decides.
 "The key is unchanged" alone was my first rule, and is wrong. Two forked processes that take a lock with `If-None-Match: *` and an empty body would
 both get 200, and a second PutObject with other metadata, or a copy of a changed source, would be acknowledged and dropped.
 
+It was also too strict. A [tester](testers/order.md) ran 8 forked pyarrow workers that each create one directory, and 11 to 17 of 96 tasks got 500: another
+worker's identical marker lay between two equal ids. So a PutObject now also succeeds if the key has the size, ETag, checksum and attributes that it would store.
+As a repetition it undoes nothing, because it is not applied. As a new call it loses only a later date. With versioning it would lose a version, and
+the logged version may have been deleted, so that case still gets 500.
+
+Checking that rule showed an older gap. A success without effect did not record its signing time, so a delayed deletion that was signed before it
+could remove the acknowledged object. The key now takes the signing order from the copy. `delayed_deletion_undoes_no_ambiguous_put_that_has_succeeded` covers it.
+
 **Costs.**
 
 - The SDK for Rust gets 500 where it got the first answer: after a lost response, if the key has changed or the write was conditional.
-- Forked workers of the SDK for C++ get 500 if they repeat one change of one key within a second and another write lies between, or if one
+- Forked workers of the SDK for C++ get 500 if they repeat one change of one key within a second and a different write lies between, or if one
   of the two calls lost its first attempt. Each call was applied before.
 - An unknown client that really reuses an id on a key gets 500 for up to 45 minutes.
 - A request without an id is still applied twice. Equal signatures cannot stand in for an id: put, delete and put again within a second is a valid history.
@@ -88,6 +96,9 @@ begun, so the proposed fix of dating it so changed nothing: the whole upload fit
 The wait is at most 1 s, once, and only if the key was written in the current second. One client that overwrites one key with such objects in a loop
 is now limited to one a second; that was not measured. Small objects, and uploads of one key that overlap, can still share a second. For those, 412 is the
 only answer that cannot mix two objects, and `If-Match` works.
+
+The first version waited with its permit. Beside 64 placeholders a second, another client's parts took 0.40 s instead of 0.07 s. A PutObject or copy now releases
+the permit before the wait, since its body is stored by then. A Complete keeps its permit, which is from a separate pool in which no client gets more than 7/8.
 
 ## Tests
 

@@ -185,6 +185,48 @@ async fn ambiguous_request_gets_no_answer_that_is_wrong_for_a_new_call() -> Resu
 }
 
 #[tokio::test]
+async fn ambiguous_put_succeeds_after_another_write_only_if_that_is_identical() -> Result<()> {
+    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
+    let send_call = async |request| get_code(client.send(&add_attempt(request, 1, now)).await);
+    for size in [0, 100, 300 * KIB] {
+        let (key, content) = (&format!("object-{size}"), Content::new(1, size));
+        let put = || build_put(key, content).with_signing_time(now);
+        assert_eq!(send_call(put()).await, "OK");
+        client.send(&put()).await?;
+        assert_eq!(send_call(put()).await, "OK");
+        assert_eq!(send_call(put().with_header("if-none-match", "*")).await, "InternalError");
+        assert_eq!(send_call(put().with_header("x-amz-meta-take", 2)).await, "InternalError");
+
+        client.send(&put().with_header("x-amz-meta-take", 2)).await?;
+        assert_eq!(send_call(put()).await, "InternalError");
+        client.send(&build_request(Method::DELETE, key).with_signing_time(now)).await?;
+        assert_eq!(send_call(put()).await, "InternalError");
+        assert_eq!(get_code(client.get_object(BUCKET, key).await), "NoSuchKey");
+    }
+
+    // With versioning, a new call would add a version.
+    let put = || build_put("versioned", Content::new(1, KIB)).with_signing_time(now);
+    assert_eq!(send_call(put()).await, "OK");
+    client.send(&put()).await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    assert_eq!(send_call(put()).await, "InternalError");
+    Ok(())
+}
+
+#[tokio::test]
+async fn delayed_deletion_undoes_no_ambiguous_put_that_has_succeeded() -> Result<()> {
+    let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
+    let [first, deleted, last] = [300, 200, 100].map(|age| now - Duration::from_secs(age));
+    let content = Content::new(1, KIB);
+    for signed_at in [first, last] {
+        client.send(&add_attempt(build_put("object", content), 1, signed_at)).await?;
+    }
+    let deletion = build_request(Method::DELETE, "object").with_signing_time(deleted);
+    assert_eq!(client.send_once(&deletion).await?.status, 503);
+    Ok(client.verify_object(BUCKET, "object", content).await?)
+}
+
+#[tokio::test]
 async fn earlier_and_later_attempts_change_nothing_after_many_other_calls() -> Result<()> {
     let ((_cluster, client), now) = (start_small_cluster(&[]).await?, SystemTime::now());
     let [first, later] = [1, 2].map(|seed| Content::new(seed, KIB));

@@ -63,24 +63,49 @@ impl KeyRecord {
     /// Returns the logged answer if it is right both for a repeated request and for a new call.
     /// It finds the answer of a new call by applying `change` to a copy of the record.
     fn answer_ambiguous(
-        &self,
+        &mut self,
         entry: LogMatch<Answer>,
         change: impl FnOnce(&mut Self) -> Answer,
     ) -> Answer {
         use KeyError::{AlreadyPublished, BucketUnconfirmed, EpochEnded, ViewOutdated};
         let has_succeeded = matches!(entry.answer, Ok(_) | Err(AlreadyPublished(_)));
-        if has_succeeded && !self.is_unchanged_since(&entry) {
+        let is_outdated = has_succeeded && !self.is_unchanged_since(&entry);
+        if is_outdated && !self.has_published_content(&entry.answer) {
             mark_rare_branch!("an ambiguous request finds its key changed");
             return Err(KeyError::OutcomeForgotten);
         }
-        match change(&mut self.clone()) {
+        let mut copy = self.clone();
+        match change(&mut copy) {
             // The caller resolves these errors, and then applies the change again.
             Err(error @ (BucketUnconfirmed | EpochEnded | ViewOutdated)) => Err(error),
-            Ok(_) if has_succeeded => entry.answer,
+            Ok(_) if has_succeeded && (!is_outdated || self.has_equal_object(&copy)) => {
+                // If this is a new call, no delayed request with an earlier signature may undo it.
+                self.extension.signing_order = copy.extension.signing_order;
+                entry.answer
+            }
             refusal if refusal == entry.answer => refusal,
             // For example, two forked processes must not both succeed with `If-None-Match: *`.
             _ => Err(KeyError::OutcomeForgotten),
         }
+    }
+
+    /// Returns whether `answer` reports a publication with the ETag of the current object.
+    fn has_published_content(&self, answer: &Answer) -> bool {
+        self.get_object().is_some_and(|object| match answer {
+            Ok(Effect::Published(published)) => published.etag == object.etag,
+            Err(KeyError::AlreadyPublished(content)) => *content == object.etag.into(),
+            _ => false,
+        })
+    }
+
+    /// Returns whether only a date distinguishes the object of `changed` from that of `self`. With a
+    /// history that is never so, because each publication has its own version id.
+    fn has_equal_object(&self, changed: &Self) -> bool {
+        let [current, new] = [self, changed].map(|record| {
+            let object = record.get_object()?;
+            Some((object.size, object.etag, &object.checksum, &object.attributes))
+        });
+        !changed.has_history() && current == new
     }
 
     fn is_unchanged_since(&self, entry: &LogMatch<Answer>) -> bool {
