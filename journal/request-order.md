@@ -101,7 +101,10 @@ uses an expansion instead.
 | The expected failure `request_that_is_resumed_within_seconds_undoes_no_later_write` | `change_that_a_paused_gateway_resumes_undoes_no_later_one`, and `overtaken_request_is_applied_only_while_its_client_is_waiting` |
 | `overdue_request_is_stale_unless_it_was_signed_after_a_refusal` | `slow_request_is_stale_unless_it_was_signed_after_a_refusal`, and `known_retry_is_concurrent_only_while_its_client_is_waiting` |
 
-`delayed_creation_revives_no_bucket_while_another_set_is_down` now passes. `delayed_change_of_a_bucket_undoes_no_later_one` requires the refusal of
+`change_that_has_waited_for_a_client_timeout_undoes_no_later_one` runs for a key and for a bucket.
+`delayed_creation_revives_no_bucket_while_another_set_is_down` now passes. Every creation fails during that outage, so the test repeats
+the delayed request after the set has returned, and requires the refusal to name the later signature.
+`delayed_change_of_a_bucket_undoes_no_later_one` requires the refusal of
 CreateBucket at its first trial.
 
 ## What is left

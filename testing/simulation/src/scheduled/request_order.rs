@@ -48,13 +48,31 @@ impl Workload<'_> {
         is_present: bool,
         signed_at: Timestamp,
     ) -> Result<(), StoreError> {
+        self.set_presence_after(Duration::ZERO, node, target, is_present, signed_at).await
+    }
+
+    /// Like [`Self::set_presence`], but the request waits for `delay` after its arrival at `node`.
+    async fn set_presence_after(
+        &self,
+        delay: Duration,
+        node: NodeId,
+        target: Target,
+        is_present: bool,
+        signed_at: Timestamp,
+    ) -> Result<(), StoreError> {
         let (key, now) = (self.keys[0].name.clone(), self.world.get_timestamp());
         let payload = Payload::generate(&self.world.random);
         send_request_to(self.world, node, async move |connection: Connection| {
             let gateway = &connection.node.gateway;
+            let watched_key = match target {
+                Target::Key => key.clone(),
+                Target::Bucket => ObjectKey::new(&key.bucket, ""),
+            };
+            let request = connection.watch_request(&watched_key, signed_at, now);
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
             if let Target::Bucket = target {
-                let request =
-                    connection.watch_request(&ObjectKey::new(&key.bucket, ""), signed_at, now);
                 let change_digest = InvocationId::from_identity(&is_present);
                 let signature = Some(BucketSignature { request, change_digest });
                 let change = |settings: &mut BucketSettings| {
@@ -66,8 +84,7 @@ impl Workload<'_> {
                 return gateway.change_bucket_settings(&key.bucket, call, change).await;
             }
             let mut deletion = DeleteRequest::default();
-            deletion.conditions.signed_request =
-                Some(connection.watch_request(&key, signed_at, now));
+            deletion.conditions.signed_request = Some(request);
             if is_present {
                 let put = PutRequest { conditions: deletion.conditions, ..PutRequest::new(key) };
                 connection.put_object(put, payload).await.map(drop)
@@ -175,22 +192,20 @@ fn change_from_before_an_upgrade_makes_delayed_ones_stale_during_and_after_it() 
 #[test]
 fn change_that_has_waited_for_a_client_timeout_undoes_no_later_one() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        let (world, key) = (workload.world, workload.keys[0].name.clone());
-        for (wait_seconds, expected) in [(24, Ok(())), (26, Err(StoreError::StaleRequest))] {
-            let (key, now) = (key.clone(), world.get_timestamp());
-            let deletion = send_request_to(world, world.nodes[0], async move |connection| {
-                let mut request = DeleteRequest::default();
-                request.conditions.signed_request = Some(connection.watch_request(&key, now, now));
-                sleep(Duration::from_secs(wait_seconds)).await;
-                connection.node.gateway.delete_object(&key, &request, None).await.map(drop)
-            });
-            let write = async {
-                sleep(Duration::from_secs(20)).await;
-                workload
-                    .set_presence(world.nodes[1], Target::Key, true, world.get_timestamp())
-                    .await
-            };
-            assert_eq!(join(deletion, write).await, (expected, Ok(())));
+        let world = workload.world;
+        for target in [Target::Key, Target::Bucket] {
+            for (wait_seconds, expected) in [(24, Ok(())), (26, Err(StoreError::StaleRequest))] {
+                let (delay, now) = (Duration::from_secs(wait_seconds), world.get_timestamp());
+                let removal =
+                    workload.set_presence_after(delay, world.nodes[0], target, false, now);
+                let addition = async {
+                    sleep(Duration::from_secs(20)).await;
+                    workload.set_presence(world.nodes[1], target, true, world.get_timestamp()).await
+                };
+                let results = join(removal, addition).await;
+                assert_eq!(workload.is_present(target).await?, expected.is_err(), "{target:?}");
+                assert_eq!(results, (expected, Ok(())), "{target:?}");
+            }
         }
         Ok(())
     })

@@ -293,9 +293,21 @@ async fn delayed_creation_revives_no_bucket_while_another_set_is_down() -> Resul
     client.create_bucket(&name).await?;
     client.delete_bucket(&name).await?;
     site.cluster.kill_nodes(site.list_nodes(LOST_SET)).await?;
-    let creation = sign_earlier(&Request::new(Method::PUT, format!("/{name}")), 600);
-    assert_eq!(client.send_once(&creation).await?.status, 503);
-    let head = Request::new(Method::HEAD, format!("/{name}"));
+    let [creation, head] =
+        [Method::PUT, Method::HEAD].map(|method| Request::new(method, format!("/{name}")));
+    assert_eq!(client.send_once(&sign_earlier(&creation, 600)).await?.status, 503);
+    assert_eq!(client.send_once(&head).await?.status, 404);
+
+    // The outage alone explains that refusal. Once creations work again, only the order can refuse one.
+    site.cluster.start_nodes(site.list_nodes(LOST_SET)).await?;
+    wait_until("another bucket is created", || async {
+        Ok(client.create_bucket("control").await.is_ok())
+    })
+    .await?;
+    // With an equal age, the request would be the retry of the previous one.
+    let refusal = client.send_once(&sign_earlier(&creation, 300)).await?.read_to_end().await?;
+    assert_eq!(refusal.status, 503);
+    assert!(refusal.get_text().contains("signed later"), "{}", refusal.get_text());
     assert_eq!(client.send_once(&head).await?.status, 404);
     Ok(())
 }
