@@ -22,7 +22,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     ACCESS_KEY_SCOPE, AccessKeyRecord, ClockTimes, ExpiryState, KeyDefinition,
 };
-use barrow_set_client::SetClient;
+use barrow_set_client::{CLOCK_STORE_INTERVAL, SetClient};
 use barrow_types::{RegisterId, SetGeneration, SetId, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
@@ -177,8 +177,24 @@ impl Gateway {
         match evaluate_at(clocks.median) {
             // The median may be the wrong clock, and a 403 would make the client give up.
             ExpiryState::Expired if is_disputed() => ExpiryState::Unknown,
+            ExpiryState::Valid if self.has_expired_by_start_time(definition, counted) => {
+                ExpiryState::Unknown
+            }
             state => state,
         }
+    }
+
+    /// Returns whether the key has expired by the wall clocks that this node found at its start.
+    /// The `counted` time omits an outage before that start, so it cannot reveal that those clocks
+    /// have since been set back by less than the outage.
+    fn has_expired_by_start_time(&self, definition: &KeyDefinition, counted: Timestamp) -> bool {
+        let Some((wall, uptime)) = self.cluster.peer_clocks.extrapolate_start_time() else {
+            return false;
+        };
+        // A restart of all members loses up to `CLOCK_STORE_INTERVAL` of the counted time.
+        let latest_start = counted.subtract_duration(uptime).add_duration(CLOCK_STORE_INTERVAL);
+        definition.created.counted <= latest_start
+            && definition.get_expiry_time().is_some_and(|expiry_time| expiry_time <= wall)
     }
 
     /// Returns this node's count for its own set, or else for any other.

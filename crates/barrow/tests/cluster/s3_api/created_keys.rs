@@ -216,6 +216,39 @@ async fn restart_with_earlier_clocks_revives_no_key() -> Result<()> {
 }
 
 #[tokio::test]
+async fn clocks_that_are_set_back_after_an_outage_revive_no_key() -> Result<()> {
+    let (cluster, admin) = start_cluster_with_clocks().await?;
+    admin.put_object(BUCKET, KEY, "content").await?;
+    let key = CreatedKey::create(&cluster, "vendor", &["--expires", "5m"]).await?;
+    let set_clocks =
+        |offset| (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, offset));
+    let wait_for_code = async |expected: &str| {
+        for index in 0..NODE_COUNT {
+            wait_until(&format!("node {index} answers {expected}"), || async {
+                let code = key.read_object(&cluster, index).await?;
+                assert_ne!(code, "OK");
+                Ok(code == expected)
+            })
+            .await?;
+        }
+        anyhow::Ok(())
+    };
+    // To the nodes, this is an outage of 10 minutes under correct clocks.
+    cluster.kill_nodes(0..NODE_COUNT).await?;
+    set_clocks("+10m")?;
+    cluster.start_nodes(0..NODE_COUNT).await?;
+    wait_for_code(REFUSAL).await?;
+
+    set_clocks("+0")?;
+    // A node also answers 503 until it has read its peers' clocks again, which it does every 3 s.
+    let deadline = Instant::now() + Duration::from_secs(8);
+    while Instant::now() < deadline {
+        wait_for_code("ServiceUnavailable").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn rotation_of_the_cluster_secret_keeps_the_keys_and_a_replacement_does_not() -> Result<()> {
     let (cluster, admin) = start_small_cluster(&[]).await?;
     admin.put_object(BUCKET, KEY, "content").await?;
