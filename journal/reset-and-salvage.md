@@ -87,6 +87,19 @@ but it is the same guess as before, so both are `absent`.
 - A contested record is a source for salvage, and `erase-retired` drops it. A reset no longer restores a forward to it, which was how a second reset lost later writes.
 - An overlooked set that returns only after the upgrade can no longer be merged. It is treated as retired, so its objects can be exported.
 
+## Results
+
+The scripts of the table above reset a single set with 3 or 0 survivors, which now refuses. With just enough old disks in `--from` to make 4:
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| 3 outdated survivors, and no salvage | 37 of 160 keys revived | 0 |
+@@
+| A salvage below a delete marker, after clocks that were 20 years ahead | The version stays absent | Readable |
+| A new key beside a hung old disk | Nothing restored in 90 s | All restored; the whole script takes 14 s |
+
+The last one had nothing to do with merging. Salvage listed the old directories of every live version that the old disks did not know. It now asks the live set first.
+
 ## Tests that were removed or replaced
 
 | Removed | Replacement |

@@ -47,8 +47,15 @@ pub async fn reset_sets(arguments: ResetArguments) -> Result<()> {
     }
     for set in &report.empty_sets {
         println!(
-            "Set {} has none of its keys, because fewer than 4 old disks have complete records. \
+            "Set {} did not get its keys, because fewer than 4 old disks have complete records. \
              `barrow admin salvage` lists the keys that old disks know, and copies them with --export.",
+            set.0
+        );
+    }
+    for set in &report.preempted_sets {
+        println!(
+            "Another reset of set {} has finished first. If that had fewer old disks, keys may be \
+             absent, and `barrow admin salvage` lists them.",
             set.0
         );
     }

@@ -2,9 +2,9 @@
 
 use barrow_gateway::Gateway;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{KeyRecord, ObjectName, Ownership};
+use barrow_protocol::records::{KeyRecord, ObjectName, Ownership, RETIREMENTS_REGISTER};
 use barrow_set_client::SetClient;
-use barrow_types::{Limit, ObjectData, ObjectKey, RegisterId, SetId};
+use barrow_types::{Limit, ObjectData, ObjectKey, RegisterId, Retirements, SetId};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
@@ -61,7 +61,8 @@ impl Import<'_> {
         self.gateway.restore_forward(key, forward).await
     }
 
-    /// Imports the keys of `predecessor` in their order, for as long as `set` has space.
+    /// Imports the keys of `predecessor` in their order, while `set` has space and no other reset has
+    /// completed it.
     pub async fn import_keys(
         &self,
         set: &SetClient,
@@ -84,6 +85,10 @@ impl Import<'_> {
                 break;
             }
             result?;
+            if set.read_register::<Retirements>(RETIREMENTS_REGISTER).await?.is_complete(set.id) {
+                self.report.lock().preempted_sets.push(set.id);
+                break;
+            }
         }
         Ok(())
     }

@@ -31,8 +31,10 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct ResetReport {
     /// The sets that serve again.
     pub activated_sets: Vec<SetId>,
-    /// Those of them that have none of their keys, because fewer than 4 databases remain.
+    /// Those of them whose keys were not imported, because fewer than 4 databases remain.
     pub empty_sets: Vec<SetId>,
+    /// Those of them that another reset has completed first, which has ended this one's import.
+    pub preempted_sets: Vec<SetId>,
     /// The other sets that need a reset. While there is one, no successor serves.
     pub awaited_sets: Vec<SetId>,
     /// The imported objects, except those stored inline in their registers.

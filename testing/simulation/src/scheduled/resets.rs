@@ -208,7 +208,8 @@ async fn check_paused_reset(
     let known = world.get_endpoint(paused_node).node.cluster.get_retirements();
     ensure!(known.is_pending(SetId(0)), "the paused node has learned that the set serves");
     world.network.rules.remove_rule(rule);
-    _ = paused_reset.await;
+    let report = paused_reset.await?;
+    ensure!(report.preempted_sets == [SetId(0)], "the paused reset has returned {report:?}");
     ensure!(
         !gateway.locate_key(key).await?.1.has_versions(),
         "the paused reset has revived the key"
