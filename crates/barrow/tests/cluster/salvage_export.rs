@@ -9,7 +9,8 @@ use barrow_maintenance::ExportIndexEntry;
 use barrow_testkit::{Cluster, Disk, Signal, wait_until};
 
 use crate::integrity::CRC_POLYNOMIAL;
-use crate::lost_objects::reset_set;
+use crate::lost_objects::{lose_set, reset_set};
+use crate::reset_sources::stop_survivors;
 use crate::salvage::{check_salvage, list_versions, replace_disks};
 use crate::{BUCKET, KIB, start_cluster};
 
@@ -105,6 +106,57 @@ async fn new_cluster_gets_every_version_of_a_lost_one_with_its_attributes() -> R
     let refusal = client.delete_version(EXPORT_BUCKET, &entry.object, copy_id).await.unwrap_err();
     assert_eq!(refusal.get_code(), "AccessDenied");
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn export_from_complete_records_corrects_one_from_outdated_disks() -> Result<()> {
+    let (lost_cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    let id = &client.put_version(BUCKET, "frame", "content").await?;
+    let client = &stop_survivors(lost_cluster).await?;
+    client.set_legal_hold(BUCKET, "frame", id, true).await?;
+    client.add_delete_marker(BUCKET, "frame").await?;
+    lost_cluster.kill_nodes(0..9).await?;
+    let old_disks = &Vec::from_iter(lost_cluster.list_disks().into_iter().cloned());
+
+    let (cluster, client) = &start_cluster().await?;
+    for (disks, output, is_corrected) in [
+        (&old_disks[9..], "Versions exported: 1.", false),
+        (&old_disks[8..], "Versions exported: 1.", true),
+        (&old_disks[9..], "no version that the cluster lacks", true),
+    ] {
+        check_salvage(cluster, disks, "--export --yes", (0, output)).await?;
+        let entry = &read_index(client).await?[0];
+        let copy =
+            client.send(&Request::for_object(Method::HEAD, EXPORT_BUCKET, &entry.object)).await?;
+        let is_held = copy.get_header("x-amz-object-lock-legal-hold") == Some("ON");
+        assert_eq!(
+            [entry.source.has_complete_records, !entry.is_latest, is_held],
+            [is_corrected; 3]
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn export_repeats_a_copy_that_a_later_loss_has_taken() -> Result<()> {
+    let (lost_cluster, client) = &start_cluster().await?;
+    let content = Content::new(1, 300 * KIB);
+    client.put_object(BUCKET, "frame", content).await?;
+    client.upload_object(BUCKET, "master", content, 100 * KIB).await?;
+    let old_disks = &take_disks(lost_cluster).await?;
+
+    let (cluster, client) = &start_cluster().await?;
+    check_salvage(cluster, old_disks, "--export --yes", (0, "Versions exported: 2.")).await?;
+    cluster.wait_until_healthy().await?;
+    lose_set(cluster).await?;
+    let options = &format!("--export --yes --prefix={BUCKET}/");
+    check_salvage(cluster, old_disks, options, (0, "Versions exported: 2.")).await?;
+    for entry in read_index(client).await? {
+        client.verify_object(EXPORT_BUCKET, &entry.object, content).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

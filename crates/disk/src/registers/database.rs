@@ -93,8 +93,7 @@ impl Database {
         let file = CheckedFile::new(file_system.open_file(database_path, OpenMode::Read)?, None);
         file.freeze_file()?;
         let log = ignore_error(ErrorKind::NotFound, read_record_file(file_system, log_path))?;
-        let (frames, _) = LogFrame::decode_log(&log.unwrap_or_default())?;
-        Self::recover_state(file, frames, &StartVector::default(), classifier)
+        Self::recover_state(file, &log.unwrap_or_default(), &StartVector::default(), classifier)
     }
 
     fn open_or_replace(
@@ -135,10 +134,9 @@ impl Database {
             let mut bytes = vec![0; log.get_size()? as usize];
             log.read_exact_at(&mut bytes, 0).map(|()| bytes)
         })?;
-        let (frames, frames_end) = LogFrame::decode_log(&log)?;
         let (starts_names, starts) = starts_file::read_starts(file_system)?;
-        let database = Self::recover_state(file, frames, &starts, classifier)?;
-        database.log_offset.store(log.len() as u64, Ordering::Release);
+        let database = Self::recover_state(file, &log, &starts, classifier)?;
+        let frames_end = database.log_offset.swap(log.len() as u64, Ordering::AcqRel);
         if database.file.is_frozen() {
             mark_rare_branch!("a register database is frozen");
             tracing::warn!("the register database has no room to grow, and is frozen");
@@ -150,13 +148,14 @@ impl Database {
         Ok(database)
     }
 
-    /// Opens redb, and commits `frames` and `starts` to it.
+    /// Opens redb, and commits the frames of `log` and `starts` to it.
     fn recover_state(
         file: CheckedFile,
-        frames: Vec<LogFrame>,
+        log: &[u8],
         starts: &StartVector,
         classifier: EntryClassifier,
     ) -> DiskResult<Self> {
+        let (frames, frames_end) = LogFrame::decode_log(log)?;
         let redb = redb::Builder::new()
             .set_cache_size(CACHE_SIZE)
             .set_check_integrity_on_open(true)
@@ -166,7 +165,7 @@ impl Database {
             file,
             redb,
             memory: Mutex::default(),
-            log_offset: AtomicU64::new(0),
+            log_offset: AtomicU64::new(frames_end),
             digests: Mutex::new(DigestTree::new()),
             entry_counter: Mutex::new(EntryCounter::new(classifier)),
             member_state: Mutex::default(),
@@ -178,6 +177,10 @@ impl Database {
             database.load_tables()?;
             let mut batch = Batch::new(&database, 0);
             batch.replay_frames(frames)?;
+            if database.lacks_changes(LogFrame::decode_later_frames(log, frames_end))? {
+                tracing::error!(offset = frames_end, "a frame of the register log is corrupt");
+                batch.member_state.is_blank = true;
+            }
             batch.member_state.starts.merge(starts);
             if !batch.updates.is_empty() || batch.member_state != database.get_member_state() {
                 database.write_checkpoint(batch.updates, &batch.member_state)?;
@@ -187,6 +190,14 @@ impl Database {
         })?;
         database.file.forbid_freezing();
         Ok(database)
+    }
+
+    /// Returns whether `frames` have a change that redb lacks. Those that a crash has left in a partly
+    /// zeroed log have none.
+    fn lacks_changes(&self, frames: Vec<LogFrame>) -> Result<bool, Failure> {
+        let mut batch = Batch::new(self, 0);
+        batch.replay_frames(frames)?;
+        Ok(!batch.updates.is_empty())
     }
 
     /// Creates the tables if necessary, and fills the state that is kept in memory.

@@ -3,7 +3,7 @@
 //! A redb commit writes many scattered pages. A batch therefore costs only one append to the
 //! log, and a checkpoint moves many registers into redb at once. The log is then zeroed. A crash
 //! in between is harmless, since replay only moves a register forward. A corrupt frame ends the
-//! replay, which is a rollback like any other.
+//! replay. If a later frame shows that it was not merely torn, the database becomes blank.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +49,17 @@ impl LogFrame {
         };
         let frames: Result<_, _> = std::iter::from_fn(take_body).map(Self::from_bytes).collect();
         Ok((frames?, offset as u64))
+    }
+
+    /// Decodes the frames that follow the torn or corrupt one at `offset`. It relies on that frame's
+    /// length, because a search could mistake the bytes of an inline object for a frame.
+    pub fn decode_later_frames(log: &[u8], offset: u64) -> Vec<Self> {
+        let decode_frames = || {
+            let (length, rest) = log[offset as usize..].split_first_chunk()?;
+            let rest = rest.get(size_of::<u32>() + u32::from_le_bytes(*length) as usize..)?;
+            Some(Self::decode_log(rest).ok()?.0)
+        };
+        decode_frames().unwrap_or_default()
     }
 }
 

@@ -154,6 +154,31 @@ async fn corrupt_log_frame_rolls_the_disk_back_to_the_frame_before() {
 }
 
 #[tokio::test]
+async fn corrupt_log_frame_makes_the_disk_blank_only_if_a_later_change_is_lost() {
+    for (is_checkpointed, corrupt_frame) in [(false, 0), (false, 1), (true, 0)] {
+        let (directory, mut registers) = create_voting_registers(1, 100).await;
+        let accept = Request::Accept(create_proposal(1, "00001", 100));
+        registers.handle_request(create_id(1), accept).await.unwrap();
+        let path = directory.path().join(LOG_PATH);
+        let mut log = fs::read(&path).unwrap();
+        if is_checkpointed {
+            registers = reopen_registers(&directory, registers).await;
+        }
+        registers.close().await;
+        let frame_size = log.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+        log[corrupt_frame * frame_size + 50] ^= 1;
+        fs::write(path, log).unwrap();
+
+        // The first opening zeroes the log.
+        for _ in 0..2 {
+            let registers = open_registers(&directory).await;
+            assert_eq!(registers.is_blank(), !is_checkpointed && corrupt_frame == 0);
+            registers.close().await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn disk_stays_blank_until_its_catch_up_finishes() {
     let (_peer_directory, peer) = create_voting_registers(3, 10).await;
     let directory = TempDir::new().unwrap();

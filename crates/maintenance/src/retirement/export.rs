@@ -16,12 +16,16 @@ use barrow_gateway::{
     UploadChecksum, WriteError,
 };
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketSettings, ETagPattern, Version, WriteConditions};
+use barrow_protocol::records::{
+    AttributeChange, BucketSettings, ETagPattern, Version, WriteConditions,
+};
+use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, DecodedBody, PartRequest};
 use barrow_types::version::Feature;
 use barrow_types::{
-    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, PartInfo, RegisterId, UploadId,
+    ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, PartInfo, RegisterId, Retention,
+    RetentionMode, UploadId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,11 +35,14 @@ use tokio::time::Instant;
 use super::RetirementError;
 use super::files::{FileSearch, ObjectFiles, copy_parts_until};
 use super::old_files::OldFiles;
+use super::old_set::RecordSource;
 use super::salvage::{Progress, SalvageState, Step};
 use crate::administration::Administration;
 
 /// The owner of the export bucket, and the creator of its uploads.
 const CREATOR: &str = "salvage";
+/// Repeats the [`RecordSource`] of an index entry, so that an export need not read its body.
+const SOURCE_HEADER: &str = "x-amz-meta-source";
 const CREATE_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// The content of `index/UPLOAD_ID.json`.
@@ -50,6 +57,8 @@ pub struct ExportIndexEntry {
     pub is_latest: bool,
     pub last_modified: String,
     pub size: u64,
+    #[serde(flatten)]
+    pub source: RecordSource,
 }
 
 impl Administration {
@@ -79,6 +88,7 @@ impl<'a> Export<'a> {
         key: &ObjectKey,
         version: &Version,
         object: &'a ObjectInfo,
+        source: RecordSource,
     ) -> Self {
         let object_key = ObjectKey::new(EXPORT_BUCKET, format!("objects/{}", object.upload_id));
         let index_key = ObjectKey::new(EXPORT_BUCKET, format!("index/{}.json", object.upload_id));
@@ -90,6 +100,7 @@ impl<'a> Export<'a> {
             last_modified: humantime::format_rfc3339_millis(object.modified.to_system_time())
                 .to_string(),
             size: object.size,
+            source,
         };
         Self { gateway, object, entry, object_key, index_key }
     }
@@ -101,11 +112,25 @@ impl<'a> Export<'a> {
         is_requested: bool,
         step: Option<&mut Step<'_>>,
     ) -> Result<Progress, StoreError> {
-        let copy = self.read_object(&self.object_key).await?;
         // An empty multipart object is copied with a PutObject, which gives it another ETag.
-        let has_copy = copy
-            .is_some_and(|copy| copy.etag == self.object.etag || copy.size + self.object.size == 0);
-        if has_copy && self.read_object(&self.index_key).await?.is_some() {
+        let copy = self.read_object(&self.object_key).await?;
+        let copy = copy
+            .filter(|(copy, _)| copy.etag == self.object.etag || copy.size + self.object.size == 0);
+        // The condition keeps an export from hiding another object behind its copy.
+        let conditions = match &copy {
+            Some((copy, _)) => WriteConditions {
+                if_match: Some(ETagPattern::OneOf(vec![copy.etag.to_string()])),
+                ..WriteConditions::default()
+            },
+            None => WriteConditions {
+                if_none_match: Some(ETagPattern::Any),
+                ..WriteConditions::default()
+            },
+        };
+        let copy = copy.and_then(|(copy, is_readable)| is_readable.then_some(copy));
+        let has_copy = copy.is_some();
+        let indexed_source = self.read_indexed_source().await?.filter(|_| has_copy);
+        if indexed_source.is_some_and(|source| !is_requested || source >= self.entry.source) {
             return Ok((SalvageState::Exported, 0));
         } else if !is_requested {
             return Ok((SalvageState::Absent, 0));
@@ -120,35 +145,74 @@ impl<'a> Export<'a> {
             }
             _ => None,
         };
-        let Some(step) = step else { return Ok((SalvageState::Exportable, self.object.size)) };
+        let Some(step) = step else {
+            return Ok((SalvageState::Exportable, if has_copy { 0 } else { self.object.size }));
+        };
 
         let (deadline, admission) = (step.begin_copy(), step.admission);
         self.create_bucket().await?;
         match (&files, &self.object.data) {
             (Some(files), _) if self.object.etag.part_count.is_some() => {
-                if let Some(remaining_bytes) = self.upload_parts(files, admission, deadline).await?
+                if let Some(remaining_bytes) =
+                    self.upload_parts(files, conditions, admission, deadline).await?
                 {
                     return Ok((SalvageState::Exportable, remaining_bytes));
                 }
             }
             (Some(files), _) => {
-                files.copy_body(&files.parts[0], |body| self.put_copy(body, admission)).await?
+                files
+                    .copy_body(&files.parts[0], |body| self.put_copy(body, &conditions, admission))
+                    .await?
             }
             (None, ObjectData::Inline(content)) if !has_copy => {
                 let checksum =
                     self.object.checksum.clone().filter(|_| self.object.etag.part_count.is_none());
                 let body =
                     DecodedBody::from_content(content.clone(), checksum.map(|(_, value)| value));
-                self.put_copy(body, admission).await?
+                self.put_copy(body, &conditions, admission).await?
             }
             (None, _) => {}
+        }
+        if let Some(copy) = copy {
+            self.update_attributes(&copy.attributes).await?;
         }
         self.put_index_entry(admission).await?;
         Ok((SalvageState::Exported, 0))
     }
 
-    async fn read_object(&self, key: &ObjectKey) -> Result<Option<ObjectInfo>, StoreError> {
-        Ok(self.gateway.locate_key(key).await?.1.into_object())
+    /// Also returns whether the object is readable. A later loss of a set can have taken its data.
+    async fn read_object(&self, key: &ObjectKey) -> Result<Option<(ObjectInfo, bool)>, StoreError> {
+        let (owner, record) = self.gateway.locate_key(key).await?;
+        let Some(object) = record.into_object() else { return Ok(None) };
+        let availability = owner.set.check_availability(owner.register, &object).await;
+        Ok(Some((object, availability == Availability::Readable)))
+    }
+
+    async fn read_indexed_source(&self) -> Result<Option<RecordSource>, StoreError> {
+        let Some((entry, true)) = self.read_object(&self.index_key).await? else { return Ok(None) };
+        let header = entry.attributes.headers.get(SOURCE_HEADER);
+        Ok(header.and_then(|header| serde_json::from_slice(header).ok()))
+    }
+
+    /// Gives a copy that was made from less current records the version's tags and lock. It never
+    /// weakens the `stored` lock, which an operator may have set.
+    async fn update_attributes(&self, stored: &ObjectAttributes) -> Result<(), StoreError> {
+        let ObjectAttributes { tags, lock, .. } = &self.object.attributes;
+        let mut changes = Vec::new();
+        if *tags != stored.tags {
+            changes.push(AttributeChange::Tags(tags.clone()));
+        }
+        if lock.legal_hold == Some(true) {
+            changes.push(AttributeChange::LegalHold(true));
+        }
+        if let Some(retention) = lock.retention {
+            let retention = Some(combine_retentions(retention, stored.lock.retention));
+            changes.push(AttributeChange::Retention { retention, bypasses_governance: true });
+        }
+        for change in &changes {
+            self.gateway.change_attributes(&self.object_key, None, change, None, None).await?;
+        }
+        Ok(())
     }
 
     /// The bucket has object lock, so that the copies keep their retentions and legal holds.
@@ -166,10 +230,15 @@ impl<'a> Export<'a> {
             .map(drop)
     }
 
-    async fn put_copy(&self, body: DecodedBody, admission: &Admission) -> Result<(), StoreError> {
+    async fn put_copy(
+        &self,
+        body: DecodedBody,
+        conditions: &WriteConditions,
+        admission: &Admission,
+    ) -> Result<(), StoreError> {
         let request = PutRequest {
             attributes: self.object.attributes.clone(),
-            conditions: require_absence(),
+            conditions: conditions.clone(),
             ..PutRequest::new(self.object_key.clone())
         };
         self.put_object(request, body, admission).await
@@ -179,7 +248,11 @@ impl<'a> Export<'a> {
         let mut content =
             serde_json::to_vec(&self.entry).expect("the entry has only strings and numbers");
         content.push(b'\n');
-        let headers = BTreeMap::from([("content-type".into(), Bytes::from("application/json"))]);
+        let source = serde_json::to_vec(&self.entry.source).expect("the source has no map");
+        let headers = BTreeMap::from([
+            ("content-type".into(), Bytes::from("application/json")),
+            (SOURCE_HEADER.into(), source.into()),
+        ]);
         let request = PutRequest {
             attributes: ObjectAttributes { headers, ..ObjectAttributes::default() },
             ..PutRequest::new(self.index_key.clone())
@@ -206,6 +279,7 @@ impl<'a> Export<'a> {
     async fn upload_parts(
         &self,
         files: &ObjectFiles<'_>,
+        conditions: WriteConditions,
         admission: &Admission,
         deadline: Instant,
     ) -> Result<Option<u64>, StoreError> {
@@ -230,10 +304,8 @@ impl<'a> Export<'a> {
             return Ok(Some(skipped.iter().map(|part| part.size).sum()));
         }
         let parts = files.parts.iter().map(ListedPart::from).collect();
-        let request = CompleteRequest {
-            conditions: require_absence(),
-            ..CompleteRequest::new(key.clone(), id, parts)
-        };
+        let request =
+            CompleteRequest { conditions, ..CompleteRequest::new(key.clone(), id, parts) };
         gateway.complete_upload(request).await.map(|_| None)
     }
 
@@ -258,9 +330,13 @@ impl<'a> Export<'a> {
     }
 }
 
-/// Keeps an export from hiding another object behind its copy.
-fn require_absence() -> WriteConditions {
-    WriteConditions { if_none_match: Some(ETagPattern::Any), ..WriteConditions::default() }
+/// Returns `new`, unless `stored` lasts longer. A compliance retention keeps its mode.
+fn combine_retentions(new: Retention, stored: Option<Retention>) -> Retention {
+    match stored {
+        Some(stored) if stored.until > new.until => stored,
+        Some(Retention { mode: mode @ RetentionMode::Compliance, .. }) => Retention { mode, ..new },
+        _ => new,
+    }
 }
 
 fn convert_error(error: WriteError) -> StoreError {

@@ -18,7 +18,7 @@ mod files;
 mod import;
 mod old_files;
 mod old_member;
-mod old_set;
+pub(crate) mod old_set;
 mod predecessor;
 pub(crate) mod reset;
 pub(crate) mod salvage;

@@ -12,7 +12,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
     ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, KeyRecord, RegisterRecord, RetiredVersion,
-    VersionRecord, decode_record, format_version_key,
+    Version, VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{Cluster, SetClient};
@@ -22,12 +22,21 @@ use barrow_types::{
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 
 use super::old_member::{OldMember, PAGE_LENGTH};
 
 const VERSION_SCOPES: [&str; 2] = [ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE];
 /// Every acknowledged record is on one of any this many members.
 pub(super) const MIN_DATABASE_COUNT: usize = SET_SIZE - WRITE_QUORUM + 1;
+
+/// The disks that a version's record was read from. A greater value has more current records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordSource {
+    pub generation: SetGeneration,
+    /// Whether they had every change that was acknowledged in `generation`.
+    pub has_complete_records: bool,
+}
 
 /// The old disks of one set, of any generations.
 pub(super) struct OldSet<'a> {
@@ -109,7 +118,10 @@ impl<'a> OldSet<'a> {
     }
 
     /// Returns the versions of `key` in all generations, each as the latest of those has it.
-    pub async fn list_versions(&self, key: &ObjectKey) -> Result<Vec<RetiredVersion>, StoreError> {
+    pub async fn list_versions(
+        &self,
+        key: &ObjectKey,
+    ) -> Result<Vec<(Version, RecordSource)>, StoreError> {
         let mut versions = BTreeMap::new();
         for members in self.list_generations() {
             let mut groups = vec![members];
@@ -118,10 +130,15 @@ impl<'a> OldSet<'a> {
             if members[0].disk.generation == SetGeneration::FIRST {
                 groups.extend(members.iter().map(slice::from_ref));
             }
-            let records =
-                try_join_all(groups.into_iter().map(|group| read_key(group, key))).await?;
-            for retired in records.into_iter().flat_map(|(_, versions)| versions) {
-                versions.entry(retired.version.label.upload).or_insert(retired);
+            let records = try_join_all(groups.iter().map(|group| read_key(group, key))).await?;
+            for (group, (_, group_versions)) in groups.into_iter().zip(records) {
+                let source = RecordSource {
+                    generation: group[0].disk.generation,
+                    has_complete_records: count_complete_databases(group) >= MIN_DATABASE_COUNT,
+                };
+                for RetiredVersion { version, .. } in group_versions {
+                    versions.entry(version.label.upload).or_insert((version, source));
+                }
             }
         }
         Ok(versions.into_values().collect())

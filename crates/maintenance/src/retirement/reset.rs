@@ -11,7 +11,7 @@ use std::time::Duration;
 use barrow_gateway::Gateway;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ResetAttempt, ResetPlan};
-use barrow_set_client::{Retry, SetClient};
+use barrow_set_client::{Retry, SetClient, UpgradeError};
 use barrow_types::{Retirements, SetGeneration, SetId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -92,7 +92,11 @@ impl Administration {
             }
         }
 
-        self.require_export_version().await?;
+        match self.require_export_version().await {
+            // All programs are new. The disks of a retired set stay closed until they are formatted.
+            Err(RetirementError::UpgradeUnfinished(UpgradeError::TooFewDisks { .. })) => {}
+            result => result?,
+        }
         let highest_mounted = mounted.iter().map(|disk| disk.generation).max().unwrap_or_default();
         for (plan, set) in plans {
             self.retire_disks(&set, attempt, plan, highest_mounted).await?;
@@ -179,6 +183,7 @@ impl Administration {
                 };
                 successors.push(PendingSet { set: set.clone(), predecessor });
             }
+            self.require_export_version().await?;
             self.copy_cluster_records(&successors, &sets, &retirements).await?;
             // Those records can reveal further sets and retirements.
             if self.cluster.list_sets().len() == sets.len()

@@ -26,7 +26,7 @@ use super::export::Export;
 use super::files::{FileSearch, ObjectFiles};
 use super::old_files::OldFiles;
 use super::old_member::{OldMember, describe_location};
-use super::old_set::OldSet;
+use super::old_set::{OldSet, RecordSource};
 use super::search::SearchResult;
 use crate::administration::Administration;
 
@@ -220,6 +220,14 @@ impl Step<'_> {
 /// The state of a version, and the bytes that remain to be copied.
 pub(super) type Progress = (SalvageState, u64);
 
+/// Where the record of a version is.
+#[derive(Clone, Copy)]
+enum Location<'a> {
+    Live(&'a LocatedKey),
+    /// Its key lacks the version.
+    Old(RecordSource),
+}
+
 /// One call on the old disks of one set.
 struct Salvage<'a> {
     administration: &'a Administration,
@@ -275,32 +283,34 @@ impl<'a> Salvage<'a> {
         if let Some(set) = &self.live_set
             && self.administration.cluster.get_retirements().is_overlooked(set.id)
         {
-            old_versions.extend(gateway.list_contested_versions(key, set).await?);
+            let source = RecordSource { generation: set.generation, has_complete_records: true };
+            let contested = gateway.list_contested_versions(key, set).await?;
+            old_versions.extend(contested.into_iter().map(|retired| (retired.version, source)));
         }
         let (owner, record) = gateway.locate_key(key).await?;
-        let absent = old_versions.into_iter().map(|retired| (retired.version, None));
+        let absent =
+            old_versions.into_iter().map(|(version, source)| (version, Location::Old(source)));
         let live = gateway.list_key_versions(&owner, &record).await?;
-        let live = live.into_iter().map(|version| (version, Some(&owner)));
+        let live = live.into_iter().map(|version| (version, Location::Live(&owner)));
         // A live version takes the place of its old record.
         let versions = BTreeMap::from_iter(
             absent.chain(live).map(|entry| (entry.0.label.get_unique_id(), entry)),
         );
         let mut entries = Vec::new();
-        for (version, owner) in versions.into_values().rev() {
+        for (version, location) in versions.into_values().rev() {
             let Some(object) = &version.object else { continue };
             let step = step.as_deref_mut().filter(|step| step.has_time());
-            entries.push(self.process_version(key, &version, object, owner, step).await);
+            entries.push(self.process_version(key, &version, object, location, step).await);
         }
         Ok(entries)
     }
 
-    /// `owner` is `None` if the key lacks `version`.
     async fn process_version(
         &self,
         key: &ObjectKey,
         version: &Version,
         object: &ObjectInfo,
-        owner: Option<&LocatedKey>,
+        location: Location<'_>,
         mut step: Option<&mut Step<'_>>,
     ) -> SalvageEntry {
         let deadline = step.as_ref().and_then(|step| step.deadline);
@@ -308,12 +318,13 @@ impl<'a> Salvage<'a> {
         let (result, old_files) = loop {
             let upload = UploadRef::new(key, object.upload_id);
             let old_files = OldFiles::new(&self.old_set, upload, skips_slow_disks);
-            let result = match owner {
-                Some(owner) => {
+            let result = match location {
+                Location::Live(owner) => {
                     refill_object(&old_files, &owner.set, object, step.as_deref_mut()).await
                 }
-                None => {
-                    let export = Export::new(&self.administration.gateway, key, version, object);
+                Location::Old(source) => {
+                    let export =
+                        Export::new(&self.administration.gateway, key, version, object, source);
                     export.advance_copy(&old_files, self.exports, step.as_deref_mut()).await
                 }
             };

@@ -208,13 +208,33 @@ async fn check_paused_reset(
     let known = world.get_endpoint(paused_node).node.cluster.get_retirements();
     ensure!(known.is_pending(SetId(0)), "the paused node has learned that the set serves");
     world.network.rules.remove_rule(rule);
-    let report = paused_reset.await?;
-    ensure!(report.preempted_sets == [SetId(0)], "the paused reset has returned {report:?}");
+    // It fails, because its announcements are lost.
+    _ = paused_reset.await;
     ensure!(
         !gateway.locate_key(key).await?.1.has_versions(),
         "the paused reset has revived the key"
     );
     Ok(())
+}
+
+#[test]
+fn paused_reset_reports_that_another_has_ended_its_import() -> Result<()> {
+    run_test(1, &[(12, 1); 2], async |workload| {
+        let world = workload.world;
+        workload.put_version(false).await?;
+        expand_cluster(world, Duration::ZERO).await;
+        let old_drives = &copy_first_drives(world).await;
+        replace_first_set(world).await;
+        let paused_node = world.sets[1].get_node(0);
+        let (rule, pause) = drop_imports(workload, paused_node, KeyRecord::has_versions);
+        let mut paused_reset = pin!(reset_first_set_from(world, paused_node, old_drives));
+        pause.run_until_cancelled(&mut paused_reset).await;
+        reset_first_set(world, world.sets[1].get_node(1)).await?;
+        world.network.rules.remove_rule(rule);
+        let report = paused_reset.await?;
+        ensure!(report.preempted_sets == [SetId(0)], "the paused reset has returned {report:?}");
+        Ok(())
+    })
 }
 
 #[test]

@@ -145,7 +145,6 @@ async fn start_expanded_archive(name: &str) -> Result<(Cluster, Client)> {
     cluster.expand_cluster(4).await?;
     load_archive(&cluster, &get_archive_path(name)).await?;
     cluster.start_nodes(0..8).await?;
-    crate::s3_api::wait_for_newest_version(&cluster).await?;
     let client = cluster.create_node_client(0);
     Ok((cluster, client))
 }
@@ -174,6 +173,7 @@ async fn salvage_successfully(cluster: &Cluster, options: &str, expected: &str) 
 #[tokio::test]
 async fn contested_key_survives_another_reset_and_ends_with_an_erasure() -> Result<()> {
     let (cluster, client) = &start_expanded_archive(CONTESTED_KEY).await?;
+    crate::s3_api::wait_for_newest_version(cluster).await?;
     let key = &read_later_key(cluster).await?;
     salvage_successfully(cluster, "--yes", "Versions restored: 1.").await?;
     let earlier_id = &list_versions(client).await?[1];

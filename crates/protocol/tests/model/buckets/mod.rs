@@ -7,7 +7,9 @@ mod steps;
 
 use std::collections::BTreeSet;
 
-use barrow_protocol::records::{BucketRecord, BucketSettings, KeyRecord, VersioningStatus};
+use barrow_protocol::records::{
+    BucketChange, BucketRecord, BucketSettings, KeyRecord, VersioningStatus,
+};
 use barrow_types::Timestamp;
 use stateright::{Model, Property};
 
@@ -46,7 +48,8 @@ fn copy_that_a_request_uses_is_safe() {
     for requests in [
         &[ENABLE, SUSPEND, Step::Finish, Step::ListExpansion][..],
         &[ENABLE, DELETE, Step::Create, Step::ListExpansion],
-        &[ENABLE, SUSPEND, Step::LoseHome],
+        &[ENABLE, SUSPEND, Step::Finish, Step::LoseHome],
+        &[ENABLE, SUSPEND, Step::RefuseStale, Step::LoseHome],
         &[ENABLE, SUSPEND, Step::RefuseStale, Step::ListExpansion],
     ] {
         assert_safe(run_checker(create_scenario(None, requests)));
@@ -160,6 +163,12 @@ impl Scenario {
             Some(Flaw::WriterIgnoresPendingSettings) => copy.get_bucket().cloned(),
             _ => copy.compute_effective_bucket(),
         };
+        // A delayed message of a lost home can finish a change on one copy before the successor does.
+        // Nothing can cancel a pending change of settings, so that copy is only early.
+        let pending_settings = match decided.get_pending_change() {
+            Some(BucketChange::Settings(settings)) if state.map.is_home_retired => Some(settings),
+            _ => None,
+        };
         let Some((used, decided)) = used.zip(decided.get_bucket()) else {
             return false;
         };
@@ -169,7 +178,9 @@ impl Scenario {
             && (!copy.is_current_copy() || copy.get_bucket() == Some(decided));
         // After the loss of the home, a copy may have a value that the successor never decides.
         (is_current || state.map.is_home_retired)
-            && (keeps_versions(&used.settings) || !keeps_versions(&decided.settings))
+            && (keeps_versions(&used.settings)
+                || !keeps_versions(&decided.settings)
+                || pending_settings.is_some_and(|settings| !keeps_versions(settings)))
             && copy.get_revision() >= state.acknowledged_revision
     }
 }
