@@ -87,8 +87,9 @@ probes and of a watch for each small write has not been measured.
 
 The model check of buckets has gained a stale refusal. Its first scenario also lost the home, and found a violation that needs no refusal: `[ENABLE, SUSPEND,
 Finish, LoseHome]` fails too. A delayed message gives another set the finished suspension, while the home's successor still has it pending. That set's writers then use
-the suspension before the successor has decided it. It cannot be cancelled, and no client has been told of it. This is not fixed, and the scenario with the refusal
-uses an expansion instead.
+the suspension before the successor has decided it. It cannot be cancelled, and no client has been told of it. The suspension has therefore only taken effect early, and the
+invariant now permits exactly that: after the loss of the home, a copy may have the settings that the decided record has pending. Both scenarios with the loss pass. What remains is that
+GetBucketVersioning can show `Enabled` until the successor has finished the change, after a writer has already used the suspension.
 
 ## Replaced tests
 

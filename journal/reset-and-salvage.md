@@ -94,11 +94,28 @@ The scripts of the table above reset a single set with 3 or 0 survivors, which n
 | Case | 0.4.0 | Now |
 |---|---|---|
 | 3 outdated survivors, and no salvage | 37 of 160 keys revived | 0 |
-@@
+| Two losses, with the survivors erased in between | 84 of 240 keys wrong | 0 |
+| Two losses salvaged separately, the older first and the newer first | 47 and 43 of 240 | 0 and 0 |
 | A salvage below a delete marker, after clocks that were 20 years ahead | The version stays absent | Readable |
 | A new key beside a hung old disk | Nothing restored in 90 s | All restored; the whole script takes 14 s |
 
 The last one had nothing to do with merging. Salvage listed the old directories of every live version that the old disks did not know. It now asks the live set first.
+
+## What an independent test found
+
+| Find | Cause | Decision |
+|---|---|---|
+| One flipped bit in the register log of the fourth old disk undid an overwrite | Replay ended at the frame without an error, so the database counted as complete | A database whose corrupt frame is followed by an unapplied one becomes blank. That marker is durable, and a catch-up already clears it |
+| A copy that a later loss had taken counted as exported | Only its ETag was compared | It must be readable. If that is unknown, the export repeats it, which costs only space |
+| A second export kept the `is_latest` and the missing legal hold of 3 outdated disks | Any index entry ended the export | The entry names its source, and a better source replaces it. Replacing every differing entry would have made the result depend on the order of the commands |
+| An empty multipart object loses its part list, and its copy has another ETag | The import makes it inline, so that it needs no salvage | Kept and documented |
+
+For the log, a search for intact frames at every offset would also find damage to a length. But an inline object can contain a frame, and one torn append
+could then make all 12 disks blank at once. A crash while the log is being zeroed is as correlated, which is why the later frame must have a change that redb lacks.
+Damage to the last frame or to a length therefore remains a rollback. Left to do: a salt per log in each CRC would make the search safe.
+
+A test of an archive also hung once. The reset required cluster version 5, which the closed disks of the retired set kept from rising. It now requires new
+programs before it retires disks, and the version before it fills a successor.
 
 ## Tests that were removed or replaced
 
