@@ -108,11 +108,18 @@ The last one had nothing to do with merging. Salvage listed the old directories 
 | One flipped bit in the register log of the fourth old disk undid an overwrite | Replay ended at the frame without an error, so the database counted as complete | A database whose corrupt frame is followed by an unapplied one becomes blank. That marker is durable, and a catch-up already clears it |
 | A copy that a later loss had taken counted as exported | Only its ETag was compared | It must be readable. If that is unknown, the export repeats it, which costs only space |
 | A second export kept the `is_latest` and the missing legal hold of 3 outdated disks | Any index entry ended the export | The entry names its source, and a better source replaces it. Replacing every differing entry would have made the result depend on the order of the commands |
+| `--from` with a disk of another set started the lost set without its keys | Only the disk's own set was checked | Such a disk makes the reset require 4 databases of every named set |
+| A restored version of a key that had changed its set was also listed as `too few disks` | The old disks of both sets judged it | Those of another set judge only the versions that they have a record of |
+| A reset that 0.4.0 began from 3 outdated survivors keeps their versions when it is repeated | The first import decides | Open. A new generation would discard them, but a reset must not retire a successor that another can still activate. A finished reset by 0.4.0 has the same versions |
 | An empty multipart object loses its part list, and its copy has another ETag | The import makes it inline, so that it needs no salvage | Kept and documented |
 
 For the log, a search for intact frames at every offset would also find damage to a length. But an inline object can contain a frame, and one torn append
 could then make all 12 disks blank at once. A crash while the log is being zeroed is as correlated, which is why the later frame must have a change that redb lacks.
 Damage to the last frame or to a length therefore remains a rollback. Left to do: a salt per log in each CRC would make the search safe.
+
+The review of the replaced tests found four weaker ones. Nine returned disks now get a PUT again, and one reset imports 360 versions of a key with a missed
+change of tags. No test salvages the disks of a higher, forgotten generation. The test of power failures rewinds its drives, and now also removes the state
+files, without which the reset rightly refuses the rewound survivor.
 
 A test of an archive also hung once. The reset required cluster version 5, which the closed disks of the retired set kept from rising. It now requires new
 programs before it retires disks, and the version before it fills a successor.

@@ -107,7 +107,11 @@ pub async fn list_unsalvaged_versions(client: &AdminClient, set: SetId) -> Resul
     let Some(source) = sources.iter().find(|source| source.set == set) else {
         return Ok(Vec::new());
     };
-    let entries = list_entries(client, source, "", false, &mut SalvageReport::default()).await?;
+    let mut report = SalvageReport::default();
+    let entries = list_entries(client, source, "", false, &mut report).await?;
+    for error in report.errors {
+        eprintln!("warning: {}", escape_name(&error));
+    }
     Ok(entries.iter().map(describe_version).collect())
 }
 

@@ -13,7 +13,7 @@ use crate::expansion::{
 use crate::lost_objects::{reset_set, reset_set_from, try_reset};
 use crate::lost_sets::{LOST_SET, Site};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
-use crate::salvage::{check_salvage, replace_disks};
+use crate::salvage::{check_salvage, list_versions, replace_disks};
 use crate::{BUCKET, start_cluster, start_cluster_with, wait_for_answer};
 
 const NO_RECORDS: &str = "none has 4 old disks with complete records";
@@ -186,6 +186,49 @@ async fn disks_of_an_earlier_generation_undo_no_deletion_that_was_lost_with_a_la
     site.reset_lost_set().await?;
     check_salvage(cluster, first_disks, "--yes", (0, "Versions absent: 1.")).await?;
     assert_absent(client, bucket, key).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn disk_of_another_set_starts_no_set_without_its_keys() -> Result<()> {
+    let site = &Site::start().await?;
+    let node = site.list_nodes(barrow_types::SetId(0))[0];
+    let other_disks = &replace_disks(&site.cluster, node..node + 1, "other").await?;
+    site.cluster.wait_until_healthy().await?;
+    site.replace_members(9, "old").await?;
+    wait_until("the reset refuses", || async {
+        let (status, text) = try_reset(&site.cluster, "1", other_disks).await?;
+        assert_eq!(status, 2, "{text}");
+        Ok(text.contains("set 1 has 3 old disks"))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn reset_imports_hundreds_of_versions_with_the_changes_that_survivors_missed() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let mut ids = Vec::new();
+    for number in 0..540 {
+        ids.push(client.put_version(BUCKET, "master", number.to_string()).await?);
+    }
+    let client = &stop_survivors(cluster).await?;
+    for id in ids.iter().skip(1).step_by(3) {
+        client.delete_version(BUCKET, "master", id).await?;
+    }
+    let create_tag_request = |method| {
+        let request = Request::for_object(method, BUCKET, "master");
+        request.with_query("tagging", "").with_query("versionId", &ids[0])
+    };
+    let tags =
+        "<Tagging><TagSet><Tag><Key>state</Key><Value>final</Value></Tag></TagSet></Tagging>";
+    client.send(&create_tag_request(Method::PUT).with_body(tags)).await?;
+    let expected = list_versions(client).await?;
+    assert_eq!(expected.len(), 360);
+
+    reset_set_from(cluster, &replace_other_disks(cluster).await?[..1]).await?;
+    assert_eq!(list_versions(client).await?, expected);
+    assert!(client.send(&create_tag_request(Method::GET)).await?.get_text().contains("final"));
     Ok(())
 }
 

@@ -77,7 +77,8 @@ async fn new_cluster_gets_every_version_of_a_lost_one_with_its_attributes() -> R
         (2, "exported: 2, too few disks: 2."),
     )
     .await?;
-    check_salvage(cluster, &old_disks[4..], "--export --yes", (0, "Versions exported: 2.")).await?;
+    // Complete records also replace the index entries of those 2.
+    check_salvage(cluster, &old_disks[4..], "--export --yes", (0, "Versions exported: 4.")).await?;
     check_salvage(cluster, old_disks, "--export", (0, "no version that the cluster lacks")).await?;
     assert_eq!(list_versions(client).await?, [""; 0]);
 

@@ -62,17 +62,19 @@ async fn retired_disks_serve_nothing_while_the_informed_nodes_are_down() -> Resu
     let (cluster, client) = &start_cluster().await?;
     client.put_object(BUCKET, "master", "content").await?;
     cluster.wait_until_healthy().await?;
-    let old_disks = replace_disks(cluster, 0..8, "old").await?;
-    reset_set(cluster).await?;
+    let old_disks = replace_disks(cluster, 0..9, "old").await?;
+    crate::lost_objects::reset_set_from(cluster, &old_disks[..1]).await?;
     client.delete_object(BUCKET, "master").await?;
 
-    return_old_disks(cluster, &old_disks, 0..8).await?;
+    return_old_disks(cluster, &old_disks, 0..9).await?;
     let are_retired =
-        |status: &Value| (0..8).all(|node| status["nodes"][node]["disks"][0]["is_retired"] == true);
+        |status: &Value| (0..9).all(|node| status["nodes"][node]["disks"][0]["is_retired"] == true);
     wait_for_status(cluster, "the old disks are refused", are_retired).await?;
-    let request = Request::for_object(Method::GET, BUCKET, "master");
-    let error = cluster.create_node_client(0).send(&request).await.unwrap_err();
-    assert_eq!(error.get_code(), "ServiceUnavailable");
+    for method in [Method::GET, Method::PUT] {
+        let request = Request::for_object(method, BUCKET, "master");
+        let error = cluster.create_node_client(0).send(&request).await.unwrap_err();
+        assert_eq!(error.get_code(), "ServiceUnavailable");
+    }
     Ok(())
 }
 

@@ -87,7 +87,8 @@ impl Administration {
             if matches!(plan, ResetPlan::Retire { .. }) {
                 check_space(set).await?;
             }
-            if named_sets.contains(&set.id) {
+            // The operator may have mistaken a disk of another set for one of this set.
+            if named_sets.contains(&set.id) || !named_sets.is_subset(ids) {
                 self.check_mounted_disks(set, &mounted).await?;
             }
         }

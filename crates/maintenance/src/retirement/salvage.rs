@@ -288,9 +288,14 @@ impl<'a> Salvage<'a> {
             old_versions.extend(contested.into_iter().map(|retired| (retired.version, source)));
         }
         let (owner, record) = gateway.locate_key(key).await?;
+        let mut live = gateway.list_key_versions(&owner, &record).await?;
+        // The files of a version that was written on another set are on the old disks of that set.
+        if self.live_set.as_ref().is_none_or(|set| set.id != owner.set.id) {
+            let uploads = BTreeSet::from_iter(old_versions.iter().map(|(old, _)| old.label.upload));
+            live.retain(|version| uploads.contains(&version.label.upload));
+        }
         let absent =
             old_versions.into_iter().map(|(version, source)| (version, Location::Old(source)));
-        let live = gateway.list_key_versions(&owner, &record).await?;
         let live = live.into_iter().map(|version| (version, Location::Live(&owner)));
         // A live version takes the place of its old record.
         let versions = BTreeMap::from_iter(

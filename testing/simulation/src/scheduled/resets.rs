@@ -36,6 +36,12 @@ async fn replace_first_drives(world: &World, drive_count: usize) {
     sleep(Duration::from_secs(15)).await;
 }
 
+/// Like [`replace_first_drives`], but all nodes also lose their state files.
+async fn replace_first_machines(world: &World, drive_count: usize) {
+    world.system_drives.iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
+    replace_first_drives(world, drive_count).await;
+}
+
 async fn copy_first_drives(world: &World) -> Vec<MountedDrive> {
     let copy_drive = |drive: &Drive| {
         let copy = Drive::new(world.random.clone(), Duration::ZERO);
@@ -339,7 +345,7 @@ async fn check_power_failures(workload: &Workload<'_>, has_label: bool) -> Resul
     for step in 0.. {
         for survival_probability in [0.0, 0.5, 1.0] {
             survivor.lose_state(original.clone());
-            replace_first_drives(world, member).await;
+            replace_first_machines(world, member).await;
             let mut paths = Vec::from_iter(survivor.list_files().into_keys());
             paths.retain(|path| path.starts_with("registers") || path.ends_with(".shard"));
             let delivery = CancellationToken::new();
@@ -367,7 +373,7 @@ async fn check_power_failures(workload: &Workload<'_>, has_label: bool) -> Resul
                 return Ok(());
             }
             survivor.restore_snapshot(take_crash_snapshot(survivor, survival_probability));
-            replace_first_drives(world, member).await;
+            replace_first_machines(world, member).await;
 
             let case = format!("step={step}, survival_probability={survival_probability}");
             check_reset_imports_key(workload, mounted).await.context(case.clone())?;
