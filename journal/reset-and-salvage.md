@@ -121,6 +121,9 @@ The review of the replaced tests found four weaker ones. Nine returned disks now
 change of tags. No test salvages the disks of a higher, forgotten generation. The test of power failures rewinds its drives, and now also removes the state
 files, without which the reset rightly refuses the rewound survivor.
 
+With the state files, a cluster that lost all labels within 2 s of its format could not be reset: the nodes knew the generation, but the replicator had not yet
+stored it on the disks. The format now stores it.
+
 A test of an archive also hung once. The reset required cluster version 5, which the closed disks of the retired set kept from rising. It now requires new
 programs before it retires disks, and the version before it fills a successor.
 

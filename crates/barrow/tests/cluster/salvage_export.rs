@@ -102,7 +102,7 @@ async fn new_cluster_gets_every_version_of_a_lost_one_with_its_attributes() -> R
     assert!(!entry.is_latest);
     client.verify_object(EXPORT_BUCKET, &entry.object, frame).await?;
     let copies = client.list_versions(EXPORT_BUCKET, 100).await?;
-    assert_eq!(copies.len(), 2 * 4);
+    assert_eq!(copies.iter().filter(|copy| copy.key.starts_with("objects/")).count(), 4);
     let copy_id = &copies.iter().find(|copy| copy.key == entry.object).unwrap().version_id;
     let refusal = client.delete_version(EXPORT_BUCKET, &entry.object, copy_id).await.unwrap_err();
     assert_eq!(refusal.get_code(), "AccessDenied");

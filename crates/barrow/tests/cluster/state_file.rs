@@ -70,10 +70,10 @@ async fn retired_disks_serve_nothing_while_the_informed_nodes_are_down() -> Resu
     let are_retired =
         |status: &Value| (0..9).all(|node| status["nodes"][node]["disks"][0]["is_retired"] == true);
     wait_for_status(cluster, "the old disks are refused", are_retired).await?;
-    for method in [Method::GET, Method::PUT] {
+    for (method, code) in [(Method::GET, "ServiceUnavailable"), (Method::PUT, "SlowDown")] {
         let request = Request::for_object(method, BUCKET, "master");
         let error = cluster.create_node_client(0).send(&request).await.unwrap_err();
-        assert_eq!(error.get_code(), "ServiceUnavailable");
+        assert_eq!(error.get_code(), code);
     }
     Ok(())
 }

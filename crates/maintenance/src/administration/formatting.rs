@@ -19,6 +19,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
+use crate::retirement::reset::wait_for_write_quorum;
 
 /// How long blank disks may take to reopen with a new generation.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -132,7 +133,17 @@ impl Administration {
         try_join_all(formatting).await?;
         cluster.finish_format();
         self.announce_retirements(&Retirements::default()).await;
+        if is_unfinished && let Err(error) = self.store_retirements().await {
+            tracing::info!(%error, "the replicator will store the retirements");
+        }
         Ok(report)
+    }
+
+    /// A reset reads the generation of a disk that has lost its label from this record.
+    async fn store_retirements(&self) -> Result<(), StoreError> {
+        let sets = self.cluster.list_active_sets();
+        try_join_all(sets.iter().map(wait_for_write_quorum)).await?;
+        self.gateway.store_on_sets(&sets, &(), &self.cluster.get_retirements()).await.map(drop)
     }
 
     /// Also raises the cluster version, so that a new cluster starts with the newest formats.

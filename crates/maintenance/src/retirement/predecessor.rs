@@ -100,7 +100,7 @@ impl<'a> Predecessor<'a> {
 }
 
 /// Returns false if `members`, which have one generation, are from a reset that never finished. A
-/// reset stores the retirements before any indexed record, whereas a format leaves them to the replicator.
+/// reset stores the retirements before any indexed record, whereas a format may leave them to the replicator.
 async fn may_have_served(members: &[OldMember<'_>]) -> Result<bool, StoreError> {
     let OldDisk { set, generation, .. } = members[0].disk;
     let stored: Retirements = read_record(members, RETIREMENTS_REGISTER).await?;

@@ -314,8 +314,8 @@ impl Administration {
     }
 }
 
-async fn wait_for_write_quorum(set: &SetClient) -> Result<(), StoreError> {
-    let mut retry = Retry::new(&set.environment, "starting the successor", CATCH_UP_TIMEOUT);
+pub(crate) async fn wait_for_write_quorum(set: &SetClient) -> Result<(), StoreError> {
+    let mut retry = Retry::new(&set.environment, "starting the set", CATCH_UP_TIMEOUT);
     while let Err(error) = set.check_write_quorum().await {
         if set.is_retired() {
             return Err(error);
