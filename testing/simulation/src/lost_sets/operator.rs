@@ -157,7 +157,9 @@ async fn run_reset(
 pub fn mount_drives(world: &World, drives: &[MountedDrive]) -> Vec<String> {
     let mut paths = Vec::new();
     for (node, drive) in drives {
-        let (endpoint, path) = (world.get_endpoint(*node), format!("old{}", paths.len()));
+        // Every node looks in each path, and another may still have an earlier drive mounted.
+        let path = format!("old{}", world.random.generate_in(..usize::MAX));
+        let endpoint = world.get_endpoint(*node);
         let volume = drive.mount_volume(endpoint.process);
         endpoint.node.old_disks.mount_volume(&path, volume);
         paths.push(path);
