@@ -11,7 +11,7 @@ An independent test's report, with what became of each find. [The design](../res
 | 6 | Open, and documented. An export has the later versions |
 | Weaker tests 1, 3, 4 and 5 | Added |
 | Weaker test 2 | Open |
-| Suspicions | The first is documented, and `erase-retired` prints the errors. The second and third were not examined |
+| Suspicions | The first is documented, and `erase-retired` prints the errors. By reading `finish_resets`, the second is real, and it is a known issue. The third was not examined |
 
 ## Promises tested
 
@@ -158,3 +158,8 @@ The journal's table omits `salvage_of_disks_that_have_only_a_deletion_preserves_
 - A read-only disk that has restarted may count as replaced, because its peers know a later start.
 - `erase-retired` drops the errors of its listing (`list_unsalvaged_versions`), so it may name too few versions.
 - Not tested: expansions during a reset, damaged state files, an export of over 10 s for one key.
+
+## Review of the relaxed bucket model
+
+A model that did not write the change read it. The exception for an early suspension applied to every scenario with a lost home, and the one such
+scenario that had passed without it was gone. That scenario is back, and the exception now covers only the two new ones that need it.

@@ -48,6 +48,7 @@ fn copy_that_a_request_uses_is_safe() {
     for requests in [
         &[ENABLE, SUSPEND, Step::Finish, Step::ListExpansion][..],
         &[ENABLE, DELETE, Step::Create, Step::ListExpansion],
+        &[ENABLE, SUSPEND, Step::LoseHome],
         &[ENABLE, SUSPEND, Step::Finish, Step::LoseHome],
         &[ENABLE, SUSPEND, Step::RefuseStale, Step::LoseHome],
         &[ENABLE, SUSPEND, Step::RefuseStale, Step::ListExpansion],
@@ -164,9 +165,13 @@ impl Scenario {
             _ => copy.compute_effective_bucket(),
         };
         // A delayed message of a lost home can finish a change on one copy before the successor does.
-        // Nothing can cancel a pending change of settings, so that copy is only early.
+        // Nothing can cancel a pending change of settings, so that copy is only early. It takes a
+        // second request that finishes the change, so other scenarios get no such exception.
+        let has_finishing_request =
+            self.requests.iter().any(|step| matches!(step, Step::Finish | Step::RefuseStale));
+        let may_be_early = state.map.is_home_retired && has_finishing_request;
         let pending_settings = match decided.get_pending_change() {
-            Some(BucketChange::Settings(settings)) if state.map.is_home_retired => Some(settings),
+            Some(BucketChange::Settings(settings)) if may_be_early => Some(settings),
             _ => None,
         };
         let Some((used, decided)) = used.zip(decided.get_bucket()) else {
