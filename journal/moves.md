@@ -116,6 +116,8 @@ a half-edited site would disagree about isolation. So the move record has it, an
 - Two older scheduled tests depend on their seeds, and failed when the mover changed the schedule. Neither was edited.
   `concurrent_deletions_of_different_versions_do_not_outdate_each_other` fails for 1 of 12 seeds with the mover, and 3 of 12 without it.
   `status_shows_a_holder_that_was_rolled_back_during_the_publication` needs an event that 2 of 180 seeds have, both with and without it.
+- `disks_that_an_open_upload_needs_keep_their_members` first withheld 3 shards by dropping calls, which hints can make up for. It now stops those 3 nodes,
+  restarts all gateways, and asserts that the parts are unreadable without the dead disks.
 - Two faults looked a member's drive up again when they ended, and would have left the old drive impaired for good. They keep the drive now.
 
 A reset counts a disk from `--from` only if its start has the member's latest epoch. Start numbers alone almost suffice, but the target catches up
@@ -127,6 +129,7 @@ from 8 peers, so exactly 3 others can miss its start. With the vacated disk, the
   a set's first disks must come from a record and not from an expansion's nodes.
 - The target decodes all missing shards itself, and so reads 8 bytes for each that it writes, over one link.
 - A vacated disk that is read-only cannot store its move. The node's state file could, as it does for retirements.
+- The drain of a very slow disk copies at that disk's speed. It should commit and rebuild once that is faster.
 - Moves need 9 disks of set 0. If it has exactly 8, only a replacement in the bay helps.
 - An open upload's parts cannot be restored from a vacated disk, which is why they block a move.
 - A starting node that reaches no peer adopts the moves in its labels. A label from a generation that the cluster has since forgotten could then spread outdated ones.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
-use barrow_protocol::messages::{ClaimShard, Propose, ReadRevocations, SurveyNode, WriteShard};
+use barrow_protocol::envelope::{DiskCall, NodeCall};
+use barrow_protocol::messages::{Propose, ReadRevocations, SurveyNode};
 use barrow_protocol::reports::Health;
 use barrow_types::{MemberSet, NodeId};
 use parking_lot::Mutex;
@@ -121,28 +121,19 @@ fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
         let (world, key) = (workload.world, &workload.keys[0]);
         world.enable_spares(SPARE_DELAY);
         wait_until_healthy(workload).await?;
-        let rule = drop_calls(world, |_, call| {
-            [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
-                && call.address.is_some_and(|address| address.member >= 9)
-        });
+        (9..12).for_each(|member| world.kill_node(world.sets[0].get_node(member)));
         let id = abandon_upload(workload, key).await?.context("the upload failed")?;
         let parts = list_parts(workload, key, id).await.result?;
         ensure!(!parts.is_empty(), "the upload has no part");
-        // The gateway would otherwise deliver the shards that it has kept for the other members.
-        world.nodes.iter().for_each(|&node| world.restart_node(node));
-        wait_until("all disks serve", async || {
-            let is_serving = world.sets[0].disks.iter().all(|&disk| world.is_serving(disk));
-            Ok(is_serving.then_some(()).context("a disk is starting"))
-        })
-        .await?;
         let set_failure = |is_dead| {
             let drives = world.sets[0].drives[7..9].iter();
             drives.for_each(|drive| drive.change_faults(|faults| faults.is_dead = is_dead));
         };
         set_failure(true);
-        sleep(SPARE_DELAY / 2).await;
-        world.network.rules.remove_rule(rule);
+        // This also discards the shards that the gateway has kept for the last 3 members.
+        world.nodes.iter().for_each(|&node| world.restart_node(node));
         sleep(OUTAGE_DURATION).await;
+        ensure!(list_parts(workload, key, id).await.result.is_err(), "the parts need no dead disk");
         ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
         set_failure(false);
         wait_until_healthy(workload).await?;
