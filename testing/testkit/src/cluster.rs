@@ -137,6 +137,12 @@ impl Cluster {
         self.send_signal(index, Signal::STOP);
     }
 
+    /// Returns once a node that [`Self::pause_node`] has signalled can change no more files.
+    pub async fn wait_until_paused(&self, index: usize) -> Result<()> {
+        wait_until("the node is paused", || async { self.processes[index].lock().is_stopped() })
+            .await
+    }
+
     pub fn resume_node(&self, index: usize) {
         self.send_signal(index, Signal::CONT);
     }

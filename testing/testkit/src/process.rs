@@ -77,6 +77,14 @@ impl Process {
         })
     }
 
+    /// Returns whether SIGSTOP has taken effect in every thread.
+    pub fn is_stopped(&self) -> Result<bool> {
+        let mut threads = procfs::process::Process::new(self.pid)?.tasks()?;
+        Ok(threads.all(|thread| {
+            thread.and_then(|thread| thread.stat()).is_ok_and(|stat| stat.state == 'T')
+        }))
+    }
+
     fn poll_exit(&self, timeout: Option<&Timespec>) -> bool {
         let mut descriptors = [PollFd::from_borrowed_fd(self.pidfd.as_fd(), PollFlags::IN)];
         rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout)) == Ok(1)
