@@ -77,6 +77,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         total_bytes: report.space.total_bytes,
         available_bytes: report.space.available_bytes,
         backlog_bytes: report.load.backlog_bytes,
+        hint_count: replica.hint_offers.lock().count_hints(),
         write_bytes_per_second: report.load.write_rate.map(get_value),
         read_bytes_per_second: report.load.read_rate.map(get_value),
         repair: replica.repair_queue.get_status(report.get_usable_space().available_bytes),

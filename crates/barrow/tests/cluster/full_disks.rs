@@ -136,6 +136,20 @@ async fn full_disks_replace_their_discarded_shards() -> Result<()> {
 }
 
 #[tokio::test]
+async fn full_disk_deletes_the_markers_of_a_published_upload() -> Result<()> {
+    let builder = configure_cluster().with_setting("garbage.sweep_interval", "1s");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    fill_disks(&cluster, &client, 1).await?;
+    let (disk, content) = (cluster.list_disks()[0], Content::new(1, 640 * KIB));
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let parts = client.upload_parts(&upload, content, 64 * KIB, 4).await?;
+    let has_markers = || !disk.find_files("marker").is_empty();
+    wait_until("the full disk has markers", || async { Ok(has_markers()) }).await?;
+    client.complete_upload(&upload, &parts).await?;
+    wait_until("the full disk has no marker", || async { Ok(!has_markers()) }).await
+}
+
+#[tokio::test]
 async fn set_with_two_full_disks_takes_no_new_upload() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     limit_capacity(&cluster, 2, CAPACITY).await?;

@@ -134,15 +134,14 @@ async fn hints_stay_within_the_budget_and_evicted_shards_are_rebuilt() -> Result
 async fn stopping_gateway_delivers_its_hints_first() -> Result<()> {
     let (cluster, _) = start_cluster().await?;
     let client = cluster.create_node_client(GATEWAY);
-    let upload = client.create_upload(BUCKET, "master").await?;
     let disk = &cluster.nodes[0].disks[0];
-    // The disk needs several seconds for the hints, and keeps this limit while it has failed.
-    cluster.set_fault(&disk.id, "--bandwidth 200kB --error-rate 1").await?;
-    let part_count = 5 * PART_COUNT;
-    let content = Content::new(1, part_count * PART_SIZE);
+    // The disk accepts 1 s of hints at a time, and needs 8 s for all. It keeps this limit after the errors.
+    cluster.set_fault(&disk.id, "--bandwidth 1MB --error-rate 1").await?;
+    let part_count = 3 * PART_COUNT;
+    let content = Content::new(1, part_count * MIB);
     wait_until("the gateway has a hint of every part", || async {
         let initial_count = get_gateway_metric(&cluster, "barrow_hints_created_total").await?;
-        client.upload_parts(&upload, content, PART_SIZE, 4).await?;
+        client.upload_object(BUCKET, "master", content, MIB).await?;
         let count = get_gateway_metric(&cluster, "barrow_hints_created_total").await?;
         Ok(count >= initial_count + part_count as f64)
     })

@@ -107,7 +107,10 @@ async fn may_have_garbage(
         (FileRetention::Manifest(hash), Some(part_count)) => {
             let inventory = replica.disk.get_unsynced_inventory(upload).await?;
             if !inventory.manifests.contains(&hash) {
-                return Ok(replica.disk.get_report().is_full && !inventory.committed.is_empty());
+                // A full disk gets no shard of a part, but still gets its marker.
+                let files = [&inventory.committed, &inventory.markers, &inventory.refusals];
+                let has_files = files.iter().any(|parts| !parts.is_empty());
+                return Ok(replica.disk.get_report().is_full && has_files);
             }
             inventory.committed.len() > usize::from(part_count)
                 || inventory.manifests.len() > 1

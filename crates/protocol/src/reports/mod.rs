@@ -185,6 +185,9 @@ pub struct DiskStatus {
     pub total_bytes: u64,
     pub available_bytes: u64,
     pub backlog_bytes: u64,
+    /// The shards that this disk has missed, and that gateways currently offer to it.
+    #[serde(default)]
+    pub hint_count: usize,
     /// The last measured service rates, which are capacities and not current throughput.
     pub write_bytes_per_second: Option<u64>,
     pub read_bytes_per_second: Option<u64>,
@@ -218,6 +221,7 @@ impl DiskStatus {
             total_bytes: 0,
             available_bytes: 0,
             backlog_bytes: 0,
+            hint_count: 0,
             write_bytes_per_second: None,
             read_bytes_per_second: None,
             repair: RepairStatus::default(),

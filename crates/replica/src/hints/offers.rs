@@ -121,6 +121,12 @@ impl HintOffers {
         offered.any(|numbers| numbers.contains(&number)) && !self.is_stalled(upload)
     }
 
+    /// Returns the number of hints that gateways currently offer.
+    pub fn count_hints(&mut self) -> usize {
+        self.remove_expired_offers();
+        self.offers.values().flat_map(|offer| offer.parts.values()).map(BTreeSet::len).sum()
+    }
+
     fn is_stalled(&self, upload: UploadRef) -> bool {
         let awaited = self.awaited.get(&upload);
         awaited.is_some_and(|awaited| awaited.progressed_at.elapsed() >= PROGRESS_TIMEOUT)

@@ -36,6 +36,7 @@ function describeDisk(node, disk) {
     disk.error,
     disk.write_bytes_per_second && `can write ${formatRate(disk.write_bytes_per_second)}`,
     disk.backlog_bytes && `${formatBytes(disk.backlog_bytes)} queued`,
+    disk.hint_count && `${disk.hint_count} missed shards to receive`,
     disk.repair.pending_bytes && `${formatBytes(disk.repair.pending_bytes)} to repair`,
     disk.has_injected_faults && "has injected faults");
 }
