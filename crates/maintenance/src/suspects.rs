@@ -63,12 +63,11 @@ impl Suspects {
 }
 
 impl MaintainedReplica {
-    /// Suspects the files that other programs have changed, and waits briefly for their checks.
+    /// Suspects the files that other programs have changed, and waits briefly for the checks of those
+    /// and of failed reads. Most find no damage, as when a read has raced with a deletion.
     pub async fn check_external_changes(&self) {
-        if self.disk.collect_external_changes(|| self.repair_queue.invalidate_entries()) {
-            let _ =
-                timeout(CHANGE_CHECK_TIMEOUT, self.disk.wait_until_failed_reads_checked()).await;
-        }
+        self.disk.collect_external_changes(|| self.repair_queue.invalidate_entries());
+        _ = timeout(CHANGE_CHECK_TIMEOUT, self.disk.wait_until_failed_reads_checked()).await;
     }
 
     pub(crate) async fn fetch_suspects(&self, members: MemberSet) -> Suspects {

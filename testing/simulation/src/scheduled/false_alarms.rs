@@ -2,15 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use barrow_disk::FailedRead;
-use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{Propose, ReadCopies, ReadVote};
+use barrow_protocol::envelope::{DiskCall, NodeCall};
+use barrow_protocol::messages::{GetNodeStatus, Propose, ReadCopies, ReadVote};
 use barrow_protocol::reports::Health;
 use barrow_types::{ObjectKey, UploadRef};
 use tokio::time::sleep;
 
 use super::holder_counts::{sample_status, store_part};
 use super::status::SECOND;
-use super::{ONE_SET, delay_method, drop_calls, run_test_with_parameters};
+use super::{ONE_SET, delay_method, drop_calls, run_test, run_test_with_parameters};
 use crate::world::Parameters;
 
 #[test]
@@ -34,6 +34,27 @@ fn deleted_garbage_is_no_damage_on_a_disk_with_an_outdated_record() -> Result<()
         let disk = &opening.context("the disk is closed")?.disk;
         disk.add_failed_read(FailedRead { upload, shard: None });
         assert_eq!(sample_status(world).await?.health, Health::Healthy);
+        Ok(())
+    })
+}
+
+#[test]
+fn status_awaits_the_check_of_an_intact_shard_whose_read_has_just_failed() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key, node) = (workload.world, &workload.keys[0].name, workload.world.nodes[5]);
+        let id = store_part(workload, false).await?;
+        ensure!(workload.get_status().await?.health == Health::Healthy);
+        let endpoint = world.get_endpoint(node);
+        let part = endpoint.node.gateway.list_parts(key, id).await?.parts.remove(0);
+        let read = FailedRead { upload: UploadRef::new(key, id), shard: Some(part) };
+        let disk = endpoint.node.slots[0].get_opening().context("the disk is closed")?.disk.clone();
+        world.network.rules.add_rule(move |message| {
+            if message.receiver == node && message.get_envelope().method == GetNodeStatus::METHOD {
+                disk.add_failed_read(read.clone());
+            }
+            None
+        });
+        assert_eq!(workload.get_status().await?.health, Health::Healthy);
         Ok(())
     })
 }

@@ -28,23 +28,22 @@ impl Disk {
         pass.await.map(|()| watcher.clear_error(error_count))
     }
 
-    /// Adds a [`FailedRead`] for each changed upload, and returns whether there were any. If they are
-    /// not all known, it calls `request_inventory` instead.
-    pub fn collect_external_changes(&self, request_inventory: impl FnOnce()) -> bool {
-        let Some(watcher) = self.0.io.get_watcher() else { return false };
+    /// Adds a [`FailedRead`] for each changed upload. If they are not all known, it calls
+    /// `request_inventory` instead.
+    pub fn collect_external_changes(&self, request_inventory: impl FnOnce()) {
+        let Some(watcher) = self.0.io.get_watcher() else { return };
         // The lock keeps a concurrent call from returning before these changes have an effect.
         let mut log = self.0.uploads.changes.lock();
         let changes = watcher.take_changes();
         if changes.is_incomplete {
             log.invalidate_offsets();
             request_inventory();
-            return false;
+            return;
         }
         for &upload in &changes.uploads {
             self.0.uploads.externally_changed.lock().insert(upload);
             self.add_failed_read(FailedRead { upload, shard: None });
         }
-        !changes.uploads.is_empty()
     }
 
     /// If another program has changed `upload`, discards its truncated shards and has backfill look
