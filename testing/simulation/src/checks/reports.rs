@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::envelope::{DiskCall, StreamCall};
-use barrow_protocol::messages::{ClaimShard, WriteShard};
+use barrow_protocol::messages::{ClaimShard, WriteHint, WriteShard};
 use barrow_protocol::reports::Health;
 use barrow_types::{SET_SIZE, WRITE_QUORUM};
 use futures::future::try_join_all;
@@ -141,7 +141,8 @@ pub async fn check_reports_of_returning_members(workload: &Workload<'_>, key: &K
         };
         let shard_loss = rules.disrupt_methods(1.0, Disruption::Loss, move |it| {
             is_addressed(it)
-                && [WriteShard::METHOD, ClaimShard::METHOD].contains(&it.get_envelope().method)
+                && [WriteShard::METHOD, WriteHint::METHOD, ClaimShard::METHOD]
+                    .contains(&it.get_envelope().method)
         });
         let outage = rules.disrupt_methods(
             random.choose_item(&[0.0, 1.0, 1.0]),

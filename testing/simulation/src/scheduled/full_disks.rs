@@ -10,7 +10,7 @@ use barrow_protocol::messages::{ClaimShard, WriteShard};
 use tokio::time::sleep;
 
 use super::status::Upload;
-use super::{ONE_SET, delay_calls, drop_calls, run_test};
+use super::{ONE_SET, delay_calls, drop_calls, drop_hints, run_test};
 use crate::checks::full_sets::{SPACE_CHECK_DELAY, fill_set};
 use crate::client::send_request_to;
 use crate::world::{CAPACITY_BYTES, FULL_DRIVE_FREE_BYTES};
@@ -46,6 +46,7 @@ fn full_set_completes_an_upload_whose_parts_are_on_different_disks() -> Result<(
     run_test(1, ONE_SET, async |workload| {
         let (world, upload) = (workload.world, Upload::create(workload).await?);
         let claim_rule = drop_calls(world, |_, call| call.method == ClaimShard::METHOD);
+        drop_hints(world);
         let mut parts = Vec::new();
         workload.fixed_payload_size.set(800 << 10);
         for (number, skipped_members) in [(1, 0..3), (2, 0..3), (3, 3..6), (4, 3..6)] {

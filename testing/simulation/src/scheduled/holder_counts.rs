@@ -15,7 +15,7 @@ use barrow_types::{MemberIndex, SetId, UploadId, UploadRef, WRITE_QUORUM};
 use tokio::time::{Instant, sleep};
 
 use super::status::{SECOND, Upload, can_stop_node, drop_shards_from, get_health_during};
-use super::{ONE_SET, drop_calls, run_test};
+use super::{ONE_SET, drop_calls, drop_hints, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
@@ -64,6 +64,7 @@ async fn store_overdue_version(workload: &Workload<'_>) -> Result<()> {
     let world = workload.world;
     workload.store_setting(Setting::IsVersioningEnabled(true)).await?;
     workload.get_status().await?;
+    drop_hints(world);
     let rule = drop_calls(world, |_, call| {
         call.method == WriteShard::METHOD && call.address.is_some_and(|it| it.member >= 9)
     });

@@ -40,7 +40,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use barrow_gateway::{Gateway, ListedVersion};
-use barrow_protocol::envelope::Envelope;
+use barrow_protocol::envelope::{Envelope, StreamCall};
+use barrow_protocol::messages::WriteHint;
 use barrow_protocol::records::LifecycleRule;
 use barrow_protocol::reports::ClusterStatus;
 use barrow_types::{NodeId, ObjectKey, ObjectLock, UploadId};
@@ -134,6 +135,11 @@ fn drop_calls(world: &World, rule: impl Fn(NodeId, &Envelope) -> bool + Send + '
         let loss = Disruptions { request: Disruption::Loss, ..Default::default() };
         rule(message.sender, &message.get_envelope()).then_some(loss)
     })
+}
+
+/// Keeps gateways from delivering the shards that members have missed, so only a rebuild stores those.
+fn drop_hints(world: &World) {
+    drop_calls(world, |_, call| call.method == WriteHint::METHOD);
 }
 
 /// Makes one attempt, without a client.

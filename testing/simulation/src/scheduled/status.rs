@@ -14,7 +14,7 @@ use barrow_types::{
 };
 use tokio::time::sleep;
 
-use super::{ONE_SET, delay_calls, delay_method, drop_calls, run_test};
+use super::{ONE_SET, delay_calls, delay_method, drop_calls, drop_hints, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::World;
@@ -74,6 +74,7 @@ fn is_for_members_from(call: &Envelope, first_member: MemberIndex) -> bool {
 
 /// Keeps uploads and rebuilds from storing shards on `first_member` and the following members.
 pub(super) fn drop_shards_from(world: &World, first_member: MemberIndex) -> usize {
+    drop_hints(world);
     drop_calls(world, move |_, call| {
         [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
             && is_for_members_from(call, first_member)
@@ -120,6 +121,7 @@ fn disk_that_returns_during_the_command_must_get_the_objects_that_it_missed() ->
         open.send_part(1, workload.generate_payload()).await?;
         sleep(SECOND).await;
         drop_calls(world, |_, call| call.method == ClaimShard::METHOD);
+        drop_hints(world);
         let member_rule = drop_calls(world, |_, call| is_for_members_from(call, 11));
         let part = completed.send_part(1, workload.generate_payload()).await?;
         completed.complete(part).await?;
