@@ -1,0 +1,73 @@
+# Keeping the simulation meaningful through the changes of 0.5.0
+
+## Problem
+
+Any change of the code changes what a seed does. After several large changes, two scheduled tests failed at some commits and passed at others, and one
+marked branch had no hit in 450 seeds. A passing CI was partly luck.
+
+## Tests that depended on their seed
+
+`BARROW_SEED_OFFSET` runs every scheduled test under another schedule. Its first form also changed the cluster's configuration, and so reported a false
+failure: 32 writers were refused by a seed's one permit and queue of one. It now keeps the configuration.
+
+| Test | Failure rate | Cause | Change |
+|---|---|---|---|
+| `creates_and_puts_overtake_the_deferrable_changes_of_their_node` | 2 of 24 | [A defect](bugs/node_waits_for_its_own_ticket.md) | The product is fixed and the test is unchanged. 0 of 40 fail |
+| `status_shows_a_holder_that_was_rolled_back_during_the_publication`, and `..._before_its_version_was_replaced` | About 15% of commits for the first | Each needed a state in 60 fixed seeds, which about 3% of seeds reach | They run the same 60 seeds with the same checks, and up to 1,140 more until one has the state |
+| `undecodable_part_of_an_open_upload_is_reported_until_it_is_replaced` | 1 of 16, then 0 of 176 at a later commit | Unknown. The status was degraded, as for seed 540069 below, but 80 of those runs lacked that fix too | None |
+| `concurrent_deletions_of_different_versions_do_not_outdate_each_other` | Reported as 3 of 12 at an earlier commit | Not reproduced in 56 seeds | None |
+
+Nearly the whole suite ran under only 3 other offsets, so a test that fails on under a third of its seeds may remain.
+
+## Tests whose premise hints had removed
+
+Eleven scheduled tests kept shards from some members by dropping `write.shard` and the claims of rebuilds. Gateways now deliver such shards as hints, so
+the parts had 12 shards, and the tests' expectations of 9 failed. They now also drop the hints. Their checks are unchanged. The same is true of the
+simulation's check of returning members and of `repair_order.rs`, which had kept passing with less to check.
+
+## Parts in the formats of earlier releases
+
+The simulation used to get parts without markers and blocks without cross-checksums from nodes at cluster version 2 or 3. That code is gone, but such data is not.
+
+| Option | Verdict |
+|---|---|
+| Keep the old write path behind a switch | Product code only for tests |
+| Rewrite files on the simulated drives | Disks cache their inventories, so it needs a restart and cannot race with faults |
+| The simulation sends the shard streams itself | Chosen. It uses only public messages, and runs among all other operations and faults |
+
+The first version passed 261 seeds while testing almost nothing. It sent shard `i` to member `i`, although the mapping rotates, so 11 of 12 parts failed, and
+a failed part is legal under faults. Only the hit counts showed that. A part that fails without any fault now fails the seed.
+
+| Hits of the marked branch | None, 136 seeds | First version, 261 | Fixed, 272 |
+|---|---|---|---|
+| A read with too few spare shards checks the whole part | 0 | 1 | 55 |
+| A part without markers is replaced | | 3 | 199 |
+
+It does not cover a client that resumes after an old gateway has died in mid-commit, because it aborts an upload with an unacknowledged part.
+
+## Failing seeds
+
+The numbers only identify the runs. They do not repeat at another commit.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 520130 | One invocation got `RetentionUncertain` and then a success | The check was wrong. Clients get that error as 503, and the key does not log it | The check no longer treats it as final. A 503 must still have no effect |
+| 520138 | `erase-retired` failed for ever with "not a directory" | A probe that an error interrupts leaves the file `uploads/probe`, and the erasure expected only directories there | It shares the helpers of a spare's erasure |
+| 540008 | A second reset counted 3 old databases instead of 4 | Probably old drives of the first loss, which the simulated operator had left at a reused path | Unique paths. Not confirmed with this seed |
+| 540069 | Status was degraded without any fault | A disk is unchecked from a failed read until its check, and status did not wait for that. Which read had failed is unknown; a missing file suffices | A node waits up to 0.5 s for such checks before it reports. A read that fails during this wait can still cause the false alarm |
+| 550152, 550248 | A node panicked in status | The rating of a spare indexed a node of a later expansion | Already fixed in 0b433c3e. Not confirmed with these seeds |
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| bfce1827 | 136 | 0 |
+| 955c04f3 | 84 | 0 |
+| About 7deb11ee | 261 | 2 |
+| The same, with the first fixes | 272 | 2 |
+| About 8ce7c284, with hints | 258 | 2 |
+
+## Left
+
+- That is far fewer than the few thousand seeds that these changes need. About 1 seed in 130 failed, each time but once for a new cause, so more causes are likely.
+- "A null version is replaced between the two reads of a lookup" had 7, 2, 1 and 0 hits in the four batches with coverage. It is the mark most likely to make CI run extra seeds.
+- The [shortened period after an outage](clocks.md#no-period-ends-early) is still open. A version stores only an absolute end, so a confirmation cannot tell which periods
+  began under the lag that it removes. Closing that needs a new stored field, such as the clock's generation and lag at the start of the period.
