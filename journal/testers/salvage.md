@@ -1,6 +1,6 @@
 # Reset, salvage, export, format and state files
 
-An independent test's report, with what became of each find. [The design](../reset-and-salvage.md) has the reasons. The scripts are not in the repository.
+An independent test's report, with what became of each find. [The design](../reset-and-salvage.md) has the reasons. The scripts are under `export/` in `scripts.tar.gz`.
 
 | Find | Outcome |
 |---|---|
