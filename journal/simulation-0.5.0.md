@@ -16,6 +16,7 @@ failure: 32 writers were refused by a seed's one permit and queue of one. It now
 | `status_shows_a_holder_that_was_rolled_back_during_the_publication`, and `..._before_its_version_was_replaced` | About 15% of commits for the first | Each needed a state in 60 fixed seeds, which about 3% of seeds reach | They run the same 60 seeds with the same checks, and up to 1,140 more until one has the state |
 | `undecodable_part_of_an_open_upload_is_reported_until_it_is_replaced` | 1 of 16, then 0 of 176 at a later commit | Unknown. The status was degraded, as for seed 540069 below, but 80 of those runs lacked that fix too | None |
 | `concurrent_deletions_of_different_versions_do_not_outdate_each_other` | Reported as 3 of 12 at an earlier commit | Not reproduced in 56 seeds | None |
+| `late_sets_do_not_multiply_the_reads_of_a_bucket` | 1 of 24 | **Open.** It counted 5 reads instead of 3. By reading, it also counts those of the node's workers, which finish the pending change | None. Count only messages without `task.is_worker`, once that cause is confirmed |
 
 Nearly the whole suite ran under only 3 other offsets, so a test that fails on under a third of its seeds may remain.
 
@@ -56,6 +57,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 540008 | A second reset counted 3 old databases instead of 4 | Probably old drives of the first loss, which the simulated operator had left at a reused path | Unique paths. Not confirmed with this seed |
 | 540069 | Status was degraded without any fault | A disk is unchecked from a failed read until its check, and status did not wait for that. Which read had failed is unknown; a missing file suffices | A node waits up to 0.5 s for such checks before it reports. A read that fails during this wait can still cause the false alarm |
 | 550152, 550248 | A node panicked in status | The rating of a spare indexed a node of a later expansion | Already fixed in 0b433c3e. Not confirmed with these seeds |
+| 560027 | Member 7 of set 0 still had the files of expired versions at the timeout | **Open.** A spare of node 7 had failed repeatedly just before | None |
+| 560223 | After the check of moves, with drives that were briefly full, a listing failed until the timeout | **Open** | None |
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -64,10 +67,11 @@ The numbers only identify the runs. They do not repeat at another commit.
 | About 7deb11ee | 261 | 2 |
 | The same, with the first fixes | 272 | 2 |
 | About 8ce7c284, with hints | 258 | 2 |
+| b87e7af9, with the wait of status and the withheld hints | 423 | 2 |
 
 ## Left
 
-- That is far fewer than the few thousand seeds that these changes need. About 1 seed in 130 failed, each time but once for a new cause, so more causes are likely.
+- That is far fewer than the few thousand seeds that these changes need. About 1 seed in 180 failed, each time but once for a new cause, so more causes are likely.
 - "A null version is replaced between the two reads of a lookup" had 7, 2, 1 and 0 hits in the four batches with coverage. It is the mark most likely to make CI run extra seeds.
 - The [shortened period after an outage](clocks.md#no-period-ends-early) is still open. A version stores only an absolute end, so a confirmation cannot tell which periods
   began under the lag that it removes. Closing that needs a new stored field, such as the clock's generation and lag at the start of the period.
