@@ -63,6 +63,17 @@ Goodput and holders at publication conflict when masters are short. Those of the
 A disk that was out for 25 s of such a minute needs the set to run at 35 / 60 = 58% to be a holder at publication. We chose goodput: the
 hints arrive afterwards, and repair then records the holder without a rebuild. How soon it does was not measured.
 
+### A rebuild waits only for hints that are sooner
+
+The first version let every offer block the rebuild of its shards. A tester found two cases in which that delayed redundancy.
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| A slow disk under load grants no bytes, and a master has 9 holders | 0 of 20 shards in 80 s | Offers to a slow disk block nothing | 20 in 16 s, as without hints |
+| One gateway's link to the disk carries 100 kB/s | Complete and repair had about 50 of 200 shards after 45 s | A delivery that takes 3 s more than twice the write delay discards the gateway's hints for that disk | Complete 10 s, repair 10 s. Without hints they take 2 and 5 s |
+
+The results above predate both changes. Neither case has a test in the repository yet.
+
 ### Memory
 
 Lagging streams keep a separate eighth of the budget, at most 256 MiB as before, because each also costs a connection and memory on its
@@ -80,7 +91,7 @@ A full disk gets no shard of a part, but still gets its marker. The sweep skippe
 
 ## Changed tests
 
-- `completion_rebuilds::prepare_rebuilds` now restarts the gateway before the disks return. Its tests are about rebuilds, which hints had made
+- `prepare_rebuilds` and `create_uploads_with_seven_holders` in `completion_rebuilds.rs` now restart the gateway before the disks return. Their tests are about rebuilds, which hints had made
   unnecessary. Their limits and workloads are unchanged. Other tests that were written for rebuilds may now pass through hints, such as
   `stragglers::long_rebuilds_for_complete_do_not_make_their_target_slow` and `backfill_restores_common_holders_before_complete`. They need the same restart.
 - `hints::stopping_gateway_delivers_its_hints_first` first had 0.8 MB of hints, which is less than a new disk's first grant. It now has 8 MB.
@@ -100,7 +111,8 @@ A full disk gets no shard of a part, but still gets its marker. The sweep skippe
    priority of backfill, `is_budget_scarce` now that a dropped stream leaves a hint, and the separate queues of standby streams.
 5. **PutObject leaves no hints.** Its trigger would be the publication.
 6. **Eviction does not check that an upload keeps 9 complete members.** It relies on the order of uploads being independent between members.
-7. **`can-stop` ignores hints.** A stopping gateway delivers those of healthy disks only, so the hints for a disk that is still catching up are lost.
+7. **`can-stop` ignores hints.** A stopping gateway delivers those of healthy disks only, so the hints for a disk that is still catching up are lost,
+   and so are those that outlast `cluster.drain_timeout`.
    The text form of status does not show hints, and a disk that is down reports none.
 8. Backfill can reach a returning disk up to 0.8 s before the first offer, and rebuilds a few shards in that time.
 9. The simulation delivers, evicts and loses hints through its existing faults, but has no scheduled test of a late hint of a replaced part.

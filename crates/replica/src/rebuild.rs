@@ -25,7 +25,8 @@ impl DiskHandler<ClaimShard> for Replica {
         let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
         if inventory.in_progress.contains(&(part.number, part.version))
             || upload.list_registers().into_iter().any(is_unrecorded)
-            || self.hint_offers.lock().expects_hint(upload, part.number)
+            || self.is_accepting_hints()
+                && self.hint_offers.lock().expects_hint(upload, part.number)
         {
             return Ok(Claim::Busy);
         }
@@ -56,11 +57,12 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) async fn receive_shard_chunk(
     stream: &mut Stream,
     remaining_length: &mut u64,
+    frame_timeout: Duration,
 ) -> DiskResult<Option<Bytes>> {
     if *remaining_length == 0 {
         return Ok(None);
     }
-    match timeout(RECEIVE_TIMEOUT, stream.receiver.receive_frame()).await {
+    match timeout(frame_timeout, stream.receiver.receive_frame()).await {
         Ok(Ok(Some(frame))) if frame.payload.len() as u64 <= *remaining_length => {
             *remaining_length -= frame.payload.len() as u64;
             Ok(Some(frame.payload))
@@ -94,7 +96,9 @@ impl Replica {
         )?;
         self.claims.release_claim(upload, part.number);
         let mut remaining_length = expected_length;
-        while let Some(chunk) = receive_shard_chunk(stream, &mut remaining_length).await? {
+        while let Some(chunk) =
+            receive_shard_chunk(stream, &mut remaining_length, RECEIVE_TIMEOUT).await?
+        {
             writer.append(chunk).await?;
         }
         writer.stage(part.clone()).await?.commit().await?;

@@ -176,6 +176,10 @@ pub async fn create_uploads_with_seven_holders(
         client.upload_part(&upload, 1, content).await.map(|part| (upload, [part]))
     }))
     .await?;
+    // The gateway's hints would restore the missing shards.
+    cluster.kill_node(0).await?;
+    cluster.start_node(0).await?;
+    wait_for_status(&cluster, "9 disks serve", |it| it["sets"][0]["live_disk_count"] == 9).await?;
     cluster.kill_nodes(7..9).await?;
     try_join_all((9..12).map(|node| cluster.start_node(node))).await?;
     wait_for_status(&cluster, "10 disks serve", |it| it["sets"][0]["live_disk_count"] == 10)

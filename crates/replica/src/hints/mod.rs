@@ -4,7 +4,7 @@ pub(crate) mod offers;
 
 use std::sync::Arc;
 
-use barrow_disk::{DiskError, DiskResult, IoClass, ShardPurpose};
+use barrow_disk::{DiskError, DiskResult, IoClass, STALL_THRESHOLD, ShardPurpose};
 use barrow_erasure::PartLayout;
 use barrow_protocol::envelope::DiskOutcome;
 use barrow_protocol::messages::{AwaitHints, HintGrant, OfferHints, WriteHint};
@@ -30,7 +30,8 @@ impl DiskHandler<OfferHints> for Replica {
 
 impl DiskHandler<AwaitHints> for Replica {
     async fn handle_call(self: &Arc<Self>, call: AwaitHints) -> DiskResult<bool> {
-        Ok(self.hint_offers.lock().await_upload(call.upload, call.is_required))
+        Ok(self.is_accepting_hints()
+            && self.hint_offers.lock().await_upload(call.upload, call.is_required))
     }
 }
 
@@ -50,6 +51,12 @@ impl StreamHandler<WriteHint> for Replica {
 }
 
 impl Replica {
+    /// Returns whether offered hints are certain to get a share of the disk. A slow disk takes them only
+    /// with spare capacity, so no rebuild waits for them.
+    pub(crate) fn is_accepting_hints(&self) -> bool {
+        !self.disk.get_report().is_slow
+    }
+
     /// Succeeds without a write if the disk has the shard, or that of a later body.
     async fn receive_hint(
         &self,
@@ -73,7 +80,9 @@ impl Replica {
             .create_shard(upload, part.number, part.version, Some(length), class, purpose)?
             .with_block_verification(length);
         let mut remaining_length = length;
-        while let Some(chunk) = receive_shard_chunk(stream, &mut remaining_length).await? {
+        while let Some(chunk) =
+            receive_shard_chunk(stream, &mut remaining_length, STALL_THRESHOLD).await?
+        {
             let size = chunk.len() as u64;
             meter.measure_wait(writer.append(chunk)).await?;
             meter.record_append(size);

@@ -19,6 +19,8 @@ use crate::error::CallError;
 /// The hints of an upload are discarded this long after its last one. A member that is absent for
 /// longer is likely to be replaced, and then needs all of its shards rebuilt anyway.
 const MAX_HINT_AGE: Duration = Duration::from_mins(30);
+/// A delivery may take this long, and twice the write delay of its disk.
+const DELIVERY_TOLERANCE: Duration = Duration::from_secs(3);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl SetClient {
@@ -116,7 +118,16 @@ impl SetClient {
             Ok(false) => return DeliveryOutcome::Obsolete,
             Err(_) => return DeliveryOutcome::Failed,
         }
-        match self.send_hint(hint, member, retention == FileRetention::All).await {
+        let result = tokio::select! {
+            biased;
+            result = self.send_hint(hint, member, retention == FileRetention::All) => result,
+            () = self.wait_until_overdue(member, hint.get_length()) => {
+                // The member's other hints would keep their shards from being rebuilt sooner too.
+                self.resources.hints.review_queue(self.get_recipient(member), false, Duration::ZERO);
+                return DeliveryOutcome::Overdue;
+            }
+        };
+        match result {
             Ok(()) => {
                 mark_rare_branch!("a hint is delivered");
                 DeliveryOutcome::Delivered
@@ -125,6 +136,21 @@ impl SetClient {
                 let disk = self.get_member_name(member);
                 tracing::debug!(disk, part = hint.part.number, %error, "a hint was not stored");
                 DeliveryOutcome::Failed
+            }
+        }
+    }
+
+    /// Returns once a delivery of `length` bytes has taken much longer than the write delay of `member`
+    /// explains. The network between the two nodes is then the limit, and other nodes can rebuild faster.
+    async fn wait_until_overdue(&self, member: MemberIndex, length: u64) {
+        let (mut elapsed, mut longest_delay) = (Duration::ZERO, Duration::ZERO);
+        while elapsed.saturating_sub(DELIVERY_TOLERANCE) / 2 <= longest_delay {
+            let load = self.get_load();
+            longest_delay = longest_delay.max(load.estimates[member].predict_delay(length));
+            sleep(HINT_OFFER_INTERVAL).await;
+            // A failed member cannot take a rebuilt shard either.
+            if !load.health.failed.contains(member) {
+                elapsed += HINT_OFFER_INTERVAL;
             }
         }
     }

@@ -63,6 +63,8 @@ pub enum DeliveryOutcome {
     Delivered,
     /// The upload has ended, or was published without the part.
     Obsolete,
+    /// The network is too slow, so the hint is not sent again.
+    Overdue,
     Failed,
 }
 
@@ -217,6 +219,7 @@ impl HintStore {
         match outcome {
             DeliveryOutcome::Delivered => counter!("barrow_hints_delivered_total").increment(1),
             DeliveryOutcome::Obsolete => count_discarded_hints("obsolete", 1),
+            DeliveryOutcome::Overdue => count_discarded_hints("expired", 1),
             DeliveryOutcome::Failed => count_discarded_hints("failed", is_removed.into()),
         }
     }
