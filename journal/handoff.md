@@ -72,7 +72,7 @@ The first version let every offer block the rebuild of its shards. A tester foun
 | A slow disk under load grants no bytes, and a master has 9 holders | 0 of 20 shards in 80 s | Offers to a slow disk block nothing | 20 in 16 s, as without hints |
 | One gateway's link to the disk carries 100 kB/s | Complete and repair had about 50 of 200 shards after 45 s | A delivery that takes 3 s more than twice the write delay discards the gateway's hints for that disk | Complete 10 s, repair 10 s. Without hints they take 2 and 5 s |
 
-The results above predate both changes. Neither case has a test in the repository yet.
+After both changes, the scaled moving fault gave 86%, and the brief stalls 90% with a Complete of 12 s. The other results above predate them. Neither case has a test in the repository yet.
 
 ### Memory
 
