@@ -33,6 +33,8 @@ const RETENTION: Duration = Duration::from_secs(5);
 /// Longer than the pause between two groups of writes on a busy disk.
 const WRITE_IDLE_TIME: Duration = Duration::from_secs(2);
 const MAX_HARD_DISK_BYTES_PER_SECOND: u64 = 400_000_000;
+/// A busy hard disk reaches this even in small reads. At this rate a large one takes under 0.5 s.
+const MIN_HARD_DISK_BYTES_PER_SECOND: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Condition {
@@ -205,10 +207,19 @@ impl SetClient {
 
     /// Returns whether most members read as slowly as hard disks do, so that large reads pay.
     pub(crate) fn has_seeking_disks(&self) -> bool {
+        self.compute_read_rate().is_none_or(|rate| rate < MAX_HARD_DISK_BYTES_PER_SECOND)
+    }
+
+    /// Returns whether most members read fast enough that a client can wait for one large read.
+    pub(crate) fn has_brief_large_reads(&self) -> bool {
+        self.compute_read_rate().is_some_and(|rate| rate >= MIN_HARD_DISK_BYTES_PER_SECOND)
+    }
+
+    /// Returns the median of the members' read rates, in bytes per second.
+    fn compute_read_rate(&self) -> Option<u64> {
         let observations = self.lock_observations();
         let rates = observations.members.iter().filter_map(|member| member.load.read_rate);
         compute_median(rates.map(|rate| rate.bytes_per_second))
-            .is_none_or(|rate| rate < MAX_HARD_DISK_BYTES_PER_SECOND)
     }
 
     /// Returns whether any member has recently reported that it serves clients.

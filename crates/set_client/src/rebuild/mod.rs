@@ -34,9 +34,13 @@ pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 const LARGE_WINDOW_BYTES: usize = 32 << 20;
 
 impl SetClient {
-    /// Reserves a large window for the start of `remainder` if that saves seeks and delays no client.
+    /// Reserves a large window for the start of `remainder` if that saves seeks and delays no client
+    /// for long.
     fn reserve_large_window(&self, remainder: &Window) -> Option<Reservation> {
-        if !remainder.is_large() || !self.has_seeking_disks() || self.has_active_clients() {
+        if !remainder.is_large()
+            || !self.has_seeking_disks()
+            || (self.has_active_clients() && !self.has_brief_large_reads())
+        {
             return None;
         }
         self.resources.read_budget.reserve_bytes(self.id, |headroom| {
