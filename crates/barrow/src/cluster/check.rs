@@ -19,6 +19,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
+use super::mount_options::warn_of_missing_options;
 use super::tolerance::describe_layout;
 use crate::ConfigArgument;
 use crate::admin::{AdminClient, summarize_lines};
@@ -122,6 +123,7 @@ async fn check_labels(config: &Config, named_node: Option<NodeId>) -> Result<BTr
     };
     let disks: BTreeMap<_, _> = nodes.flat_map(list_disks).collect();
     let directories: BTreeSet<_> = disks.values().copied().collect();
+    warn_of_missing_options(directories.iter().map(|directory| directory.as_path()));
     let labels = join_all(directories.iter().map(|directory| read_label(directory))).await;
     let mut labelled_nodes = BTreeSet::new();
     for (directory, label) in directories.iter().zip(labels) {

@@ -9,6 +9,7 @@ mod format;
 mod haproxy;
 mod init;
 mod list_nodes;
+mod mount_options;
 mod name_list;
 mod nodes;
 mod remove_node;
