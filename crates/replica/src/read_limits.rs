@@ -1,16 +1,13 @@
-//! Sends large reads to the disk one at a time, and limits repair's reads beside clients by bytes.
+//! Limits repair's small reads beside clients by bytes.
 //!
-//! The kernel cuts a large read into dozens of commands. An idle drive runs them in order, with one
-//! seek. A busy one resumes at whichever is nearest, and needs about four. A small read also cannot
-//! overtake what the drive has queued. See `journal/whole-shard-reads.md`.
+//! The disk's scheduler runs several small reads at once, and a client's read cannot overtake what the
+//! drive has queued. Large reads need no limit here, because a disk that seeks runs each alone.
 
 use std::time::Duration;
 
-use barrow_disk::{DiskLoad, IoClass};
+use barrow_disk::{DiskLoad, IoClass, MIN_LARGE_READ_BYTES};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Only disks that seek get reads of this size, from readers whose read-ahead covers a wait.
-const MIN_LARGE_READ_BYTES: u64 = 2 << 20;
 const CLIENT_IDLE_TIME: Duration = Duration::from_secs(5);
 /// A read waits for the disk scheduler's whole window of clients' jobs, so repair gets only the share
 /// of the disk that it has of that window. This leaves the share to the scheduler.
@@ -18,16 +15,11 @@ const MAX_BYTES_IN_FLIGHT: u64 = 1 << 20;
 /// What a read counts at least, as an allowance for its seek.
 const MIN_READ_COST_BYTES: u64 = 128 << 10;
 
-/// The classes have separate locks, so that the disk's scheduler decides their shares.
-pub struct ReadLimits {
-    client_lock: Semaphore,
-    repair_lock: Semaphore,
-}
+pub struct ReadLimits(Semaphore);
 
 impl Default for ReadLimits {
     fn default() -> Self {
-        let create_lock = || Semaphore::new(MAX_BYTES_IN_FLIGHT as usize);
-        Self { client_lock: create_lock(), repair_lock: create_lock() }
+        Self(Semaphore::new(MAX_BYTES_IN_FLIGHT as usize))
     }
 }
 
@@ -40,13 +32,10 @@ impl ReadLimits {
         load: DiskLoad,
     ) -> Option<SemaphorePermit<'_>> {
         let has_clients = load.client_idle_time.is_some_and(|time| time < CLIENT_IDLE_TIME);
-        let is_large = size >= MIN_LARGE_READ_BYTES;
-        let lock = match class {
-            IoClass::Repair if is_large || has_clients => &self.repair_lock,
-            _ if is_large => &self.client_lock,
-            _ => return None,
-        };
-        lock.acquire_many(size.clamp(MIN_READ_COST_BYTES, MAX_BYTES_IN_FLIGHT) as u32).await.ok()
+        if class != IoClass::Repair || size >= MIN_LARGE_READ_BYTES || !has_clients {
+            return None;
+        }
+        self.0.acquire_many(size.clamp(MIN_READ_COST_BYTES, MAX_BYTES_IN_FLIGHT) as u32).await.ok()
     }
 }
 
@@ -65,13 +54,13 @@ mod tests {
     }
 
     #[test]
-    fn only_large_reads_and_repair_beside_clients_are_serialized() {
+    fn only_small_repair_reads_beside_clients_are_serialized() {
         let (active, idle) = (Some(Duration::ZERO), Some(CLIENT_IDLE_TIME));
         assert_eq!(count_started_reads(IoClass::Client, 1 << 20, active), 20);
-        assert_eq!(count_started_reads(IoClass::Client, 8 << 20, active), 1);
+        assert_eq!(count_started_reads(IoClass::Client, 8 << 20, active), 20);
         assert_eq!(count_started_reads(IoClass::Repair, 1 << 20, active), 1);
         assert_eq!(count_started_reads(IoClass::Repair, 1 << 20, idle), 20);
-        assert_eq!(count_started_reads(IoClass::Repair, 4 << 20, idle), 1);
+        assert_eq!(count_started_reads(IoClass::Repair, 4 << 20, active), 20);
     }
 
     #[test]

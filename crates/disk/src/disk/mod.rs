@@ -98,6 +98,7 @@ impl Disk {
             // They may be those of the device that this one has replaced.
             io.get_device_errors().forget_errors();
         }
+        io.enable_timers(&environment);
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
         let (current_label, watcher) = (label.clone(), io.get_watcher().cloned());

@@ -1,24 +1,33 @@
 //! Runs a disk's blocking jobs in the order that [`queue`] chooses.
 
+mod pacer;
 mod queue;
 mod rate;
 mod replacement;
+mod seek_detector;
+mod slices;
+mod sync_turn;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
+use barrow_runtime::Environment;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 use crate::volume::{DeviceErrors, Watcher};
 use crate::{
     DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume,
 };
 use queue::{JobId, Queue};
+
+pub(crate) use slices::{Group, MAX_GROUP_BYTES};
+
+/// Only disks that seek get reads of this size, from readers whose read-ahead covers a wait.
+pub const MIN_LARGE_READ_BYTES: u64 = 2 << 20;
 
 /// Whose share of the disk a job uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +45,7 @@ pub(crate) enum Transfer {
     None,
     Read(u64),
     Write(u64),
-    /// A write whose service time is complete only at [`DiskIo::record_sync`].
+    /// The last write of a shard that is fsynced with its group.
     GroupedWrite(u64),
 }
 
@@ -46,6 +55,18 @@ impl Transfer {
             Self::None => 0,
             Self::Read(size) | Self::Write(size) | Self::GroupedWrite(size) => size,
         }
+    }
+
+    fn is_write(self) -> bool {
+        matches!(self, Self::Write(_) | Self::GroupedWrite(_))
+    }
+
+    fn get_written_size(self) -> u64 {
+        if self.is_write() { self.get_size() } else { 0 }
+    }
+
+    fn is_large_read(self) -> bool {
+        matches!(self, Self::Read(size) if size >= MIN_LARGE_READ_BYTES)
     }
 }
 
@@ -74,11 +95,26 @@ pub struct DiskIo(Arc<Scheduler>);
 struct Scheduler {
     volume: Volume,
     queue: Mutex<Queue<QueuedJob>>,
+    /// Runs the timers. Only an open disk has shard transfers, which may have to wait for one.
+    environment: OnceLock<Environment>,
+    /// When the earliest running timer expires.
+    timer_deadline: Mutex<Option<Instant>>,
+    ready_to_sync: Notify,
 }
 
 impl DiskIo {
     pub fn new(volume: Volume) -> Self {
-        Self(Arc::new(Scheduler { volume, queue: Mutex::new(Queue::new(Instant::now())) }))
+        Self(Arc::new(Scheduler {
+            volume,
+            queue: Mutex::new(Queue::new(Instant::now())),
+            environment: OnceLock::new(),
+            timer_deadline: Mutex::default(),
+            ready_to_sync: Notify::new(),
+        }))
+    }
+
+    pub(crate) fn enable_timers(&self, environment: &Environment) {
+        self.0.environment.get_or_init(|| environment.clone());
     }
 
     pub fn get_load(&self) -> DiskLoad {
@@ -156,28 +192,6 @@ impl DiskIo {
         let _ = self.submit_job(Request::new(IoClass::Metadata, Transfer::None), job);
     }
 
-    /// Returns whether a client has requested shard bytes within the last `duration`.
-    pub(crate) fn has_client_reads(&self, duration: Duration) -> bool {
-        self.0.queue.lock().client_read_at.is_some_and(|time| time.elapsed() < duration)
-    }
-
-    /// Starts only metadata jobs until the returned guard is dropped.
-    pub(crate) fn pause_transfers(&self) -> TransferPause<'_> {
-        self.0.queue.lock().is_paused = true;
-        TransferPause(self)
-    }
-
-    /// Records the end of the fsyncs of the `write_count` oldest [`Transfer::GroupedWrite`]s, and
-    /// returns how long those writes kept the disk busy.
-    pub(crate) fn record_sync(
-        &self,
-        write_count: usize,
-        succeeded: bool,
-        started_at: Instant,
-    ) -> Duration {
-        self.0.queue.lock().finish_sync(write_count, succeeded, started_at, Instant::now())
-    }
-
     fn submit_job(&self, request: Request, job: QueuedJob) -> DiskResult<JobId> {
         let pushed = self.0.queue.lock().push_job(request, job, Instant::now());
         self.start_jobs();
@@ -186,7 +200,18 @@ impl DiskIo {
 
     fn start_jobs(&self) {
         loop {
-            let Some((id, job)) = self.0.queue.lock().start_job(Instant::now()) else { return };
+            let (mut queue, now) = (self.0.queue.lock(), Instant::now());
+            let Some((id, job)) = queue.start_job(now) else {
+                let (wake_at, is_ready_to_sync) = (queue.wake_at, queue.is_ready_to_sync(now));
+                drop(queue);
+                if is_ready_to_sync {
+                    self.0.ready_to_sync.notify_waiters();
+                } else if let Some(deadline) = wake_at {
+                    self.start_timer(deadline);
+                }
+                return;
+            };
+            drop(queue);
             let io = self.clone();
             self.0.volume.executor.spawn_job(Box::new(move || {
                 job(&*io.0.volume.file_system, &|succeeded| {
@@ -196,14 +221,23 @@ impl DiskIo {
             }));
         }
     }
-}
 
-pub(crate) struct TransferPause<'a>(&'a DiskIo);
-
-impl Drop for TransferPause<'_> {
-    fn drop(&mut self) {
-        self.0.0.queue.lock().is_paused = false;
-        self.0.start_jobs();
+    /// Calls [`Self::start_jobs`] at `deadline`, unless a timer will do so earlier.
+    fn start_timer(&self, deadline: Instant) {
+        let Some(environment) = self.0.environment.get() else { return };
+        let mut timer_deadline = self.0.timer_deadline.lock();
+        if timer_deadline.is_some_and(|earliest| earliest <= deadline) {
+            return;
+        }
+        *timer_deadline = Some(deadline);
+        drop(timer_deadline);
+        let scheduler = Arc::downgrade(&self.0);
+        environment.spawn_task(async move {
+            sleep_until(deadline).await;
+            let Some(io) = scheduler.upgrade().map(Self) else { return };
+            io.0.timer_deadline.lock().take_if(|earliest| *earliest == deadline);
+            io.start_jobs();
+        });
     }
 }
 
@@ -215,6 +249,10 @@ struct CancelGuard<'a> {
 impl Drop for CancelGuard<'_> {
     fn drop(&mut self) {
         // The job is dropped after the lock is released, because its destructor may submit another.
-        let _job = self.io.0.queue.lock().cancel_job(self.id);
+        let job = self.io.0.queue.lock().cancel_job(self.id);
+        if job.is_some() {
+            // Other lanes or a group may have waited for it.
+            self.io.start_jobs();
+        }
     }
 }

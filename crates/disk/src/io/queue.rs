@@ -3,13 +3,16 @@
 //! Metadata jobs have their own threads. The other lanes share the disk by weight, and only a
 //! small window of their jobs runs at once, so that the device's queue stays short. A job that
 //! later jobs have overtaken is a straggler: it keeps its thread but leaves the window.
+//!
+//! On a disk that seeks, [`Slices`] also decides when each kind of transfer may run.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::rate::{RateEstimator, Sample};
+use super::slices::{Backlog, Group, Slices};
 use super::{IoClass, Request, Transfer};
 use crate::DiskLoad;
 
@@ -23,7 +26,15 @@ const WINDOW_BYTES: u64 = 4 << 20;
 const MIN_JOB_COST_BYTES: u64 = 128 << 10;
 const MAX_QUEUED_JOBS_PER_LANE: usize = 8192;
 
+/// A large read runs alone on a disk that seeks, but keeps other jobs waiting for at most this long.
+const EXCLUSIVE_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A small read overtakes the large reads of its lane that have waited for less than this. Their
+/// readers fetch ahead, while a client probably waits for the small one.
+const LARGE_READ_HANDICAP: Duration = Duration::from_secs(2);
+
 const METADATA_LANE: usize = 0;
+const LANE_CLASSES: [IoClass; 5] =
+    [IoClass::Metadata, IoClass::Client, IoClass::Client, IoClass::Repair, IoClass::Scrub];
 /// Shares of a saturated disk, by lane: metadata (unused), client writes, client reads, repair and
 /// scrub. Against client writes alone, repair gets 12% and scrub 3%.
 const LANE_WEIGHTS: [u64; 5] = [1, 28, 28, 4, 1];
@@ -40,6 +51,12 @@ struct Lane<J> {
     jobs: BTreeMap<JobId, (Transfer, J)>,
     /// The cost of the jobs started, divided by the lane's weight.
     virtual_time: u64,
+}
+
+impl<J> Lane<J> {
+    fn get_next_transfer(&self) -> Option<Transfer> {
+        self.jobs.first_key_value().map(|(_, (transfer, _))| *transfer)
+    }
 }
 
 struct RunningJob {
@@ -60,11 +77,10 @@ pub struct Queue<J> {
     job_finished_at: Instant,
     transfer_finished_at: Instant,
     client_active_at: Option<Instant>,
-    pub client_read_at: Option<Instant>,
-    /// Whether only metadata jobs may start.
-    pub is_paused: bool,
-    /// Of the grouped writes that wait for their fsync, oldest first.
-    unsynced_samples: VecDeque<Sample>,
+    queued_write_bytes: u64,
+    pub slices: Slices,
+    /// When the last call of [`Self::start_job`] must be repeated, if no job arrives or ends before.
+    pub wake_at: Option<Instant>,
     write_rate: RateEstimator,
     read_rate: RateEstimator,
 }
@@ -84,9 +100,9 @@ impl<J> Queue<J> {
             job_finished_at: now,
             transfer_finished_at: now,
             client_active_at: None,
-            client_read_at: None,
-            is_paused: false,
-            unsynced_samples: VecDeque::new(),
+            queued_write_bytes: 0,
+            slices: Slices::new(now),
+            wake_at: None,
             write_rate: RateEstimator::default(),
             read_rate: RateEstimator::default(),
         }
@@ -96,13 +112,10 @@ impl<J> Queue<J> {
     pub fn push_job(&mut self, request: Request, job: J, now: Instant) -> Result<JobId, J> {
         if request.class == IoClass::Client {
             self.client_active_at = Some(now);
-            if let Transfer::Read(_) = request.transfer {
-                self.client_read_at = Some(now);
-            }
         }
         let index = match (request.class, request.transfer) {
             (IoClass::Metadata, _) => METADATA_LANE,
-            (IoClass::Client, Transfer::Write(_) | Transfer::GroupedWrite(_)) => 1,
+            (IoClass::Client, transfer) if transfer.is_write() => 1,
             (IoClass::Client, _) => 2,
             (IoClass::Repair, _) => 3,
             (IoClass::Scrub, _) => 4,
@@ -111,11 +124,17 @@ impl<J> Queue<J> {
         if lane.jobs.len() >= MAX_QUEUED_JOBS_PER_LANE {
             return Err(job);
         }
-        // An idle lane earns no credit.
-        lane.virtual_time = lane.virtual_time.max(self.virtual_time);
-        let id = JobId { lane: index, since: request.since, sequence: self.next_sequence };
+        if lane.jobs.is_empty() {
+            // An idle lane earns no credit.
+            lane.virtual_time = lane.virtual_time.max(self.virtual_time);
+        }
+        let is_handicapped = request.class == IoClass::Client && request.transfer.is_large_read();
+        let since =
+            request.since + if is_handicapped { LARGE_READ_HANDICAP } else { Duration::ZERO };
+        let id = JobId { lane: index, since, sequence: self.next_sequence };
         self.next_sequence += 1;
         self.backlog_bytes += request.transfer.get_size();
+        self.queued_write_bytes += request.transfer.get_written_size();
         lane.jobs.insert(id, (request.transfer, job));
         Ok(id)
     }
@@ -124,17 +143,22 @@ impl<J> Queue<J> {
     pub fn cancel_job(&mut self, id: JobId) -> Option<J> {
         let (transfer, job) = self.lanes[id.lane].jobs.remove(&id)?;
         self.backlog_bytes -= transfer.get_size();
+        self.queued_write_bytes -= transfer.get_written_size();
         Some(job)
     }
 
     /// Returns the next job to run, if one may start now.
     pub fn start_job(&mut self, now: Instant) -> Option<(JobId, J)> {
+        self.wake_at = self.slices.update_phase(&self.get_backlog(), now);
         let index = self.select_lane(now)?;
         let lane = &mut self.lanes[index];
         let (id, (transfer, job)) = lane.jobs.pop_first()?;
         if index != METADATA_LANE {
-            self.virtual_time = lane.virtual_time;
-            lane.virtual_time += get_cost(transfer) / LANE_WEIGHTS[index];
+            self.virtual_time = self.virtual_time.max(lane.virtual_time);
+            let cost = get_cost(transfer) + self.slices.get_seek_cost(transfer);
+            lane.virtual_time += cost / LANE_WEIGHTS[index];
+            self.queued_write_bytes -= transfer.get_written_size();
+            self.slices.record_start(transfer, now);
         }
         self.running.push(RunningJob { id, transfer, started_at: now, overtaking_cost: 0 });
         Some((id, job))
@@ -148,25 +172,66 @@ impl<J> Queue<J> {
         if idle_bytes > WINDOW_BYTES as f64 { 2 } else { 1 }
     }
 
-    fn select_lane(&self, now: Instant) -> Option<usize> {
-        let data_jobs = self.running.iter().filter(|job| job.id.lane != METADATA_LANE);
-        let data_job_count = data_jobs.clone().count();
+    fn get_backlog(&self) -> Backlog {
+        let has_reads = |(lane, class): (&Lane<J>, IoClass)| {
+            matches!(class, IoClass::Client | IoClass::Repair)
+                && lane.get_next_transfer().is_some_and(|transfer| !transfer.is_write())
+        };
+        let has_reads = self.lanes.iter().zip(LANE_CLASSES).any(has_reads);
+        Backlog { write_bytes: self.queued_write_bytes, has_reads }
+    }
+
+    fn list_running_transfers(&self) -> impl Iterator<Item = &RunningJob> + Clone {
+        self.running.iter().filter(|job| job.id.lane != METADATA_LANE)
+    }
+
+    fn is_window_full(&self, now: Instant) -> bool {
+        let transfers = self.list_running_transfers();
+        let window =
+            transfers.clone().filter(|job| job.overtaking_cost < 2 * get_cost(job.transfer));
+        let window_bytes: u64 = window.clone().map(|job| get_cost(job.transfer)).sum();
+        let factor = self.get_window_factor(now);
+        transfers.count() >= MAX_RUNNING_DATA_JOBS
+            || window.count() >= factor * WINDOW_JOB_COUNT
+                && window_bytes >= factor as u64 * WINDOW_BYTES
+    }
+
+    fn select_lane(&mut self, now: Instant) -> Option<usize> {
+        let metadata_job_count = self.running.len() - self.list_running_transfers().count();
         if !self.lanes[METADATA_LANE].jobs.is_empty()
-            && self.running.len() - data_job_count < MAX_RUNNING_METADATA_JOBS
+            && metadata_job_count < MAX_RUNNING_METADATA_JOBS
         {
             return Some(METADATA_LANE);
         }
-        let window = data_jobs.filter(|job| job.overtaking_cost < 2 * get_cost(job.transfer));
-        let factor = self.get_window_factor(now);
-        let is_window_full = window.clone().count() >= factor * WINDOW_JOB_COUNT
-            && window.map(|job| get_cost(job.transfer)).sum::<u64>()
-                >= factor as u64 * WINDOW_BYTES;
-        if self.is_paused || is_window_full || data_job_count >= MAX_RUNNING_DATA_JOBS {
+        if self.slices.is_paused() || self.is_window_full(now) {
             return None;
         }
-        (METADATA_LANE + 1..self.lanes.len())
-            .filter(|&index| !self.lanes[index].jobs.is_empty())
-            .min_by_key(|&index| self.lanes[index].virtual_time)
+        let (index, transfer) = (METADATA_LANE + 1..self.lanes.len())
+            .filter_map(|index| Some((index, self.lanes[index].get_next_transfer()?)))
+            .min_by_key(|&(index, transfer)| {
+                (
+                    self.slices.is_deferred(LANE_CLASSES[index], transfer),
+                    self.lanes[index].virtual_time,
+                )
+            })?;
+        let start_time = self.get_start_time(transfer, now);
+        if start_time > now {
+            self.wake_at = Some(self.wake_at.map_or(start_time, |time| time.min(start_time)));
+            return None;
+        }
+        Some(index)
+    }
+
+    /// The kernel cuts a large read into dozens of commands. An idle drive runs them in order, with one
+    /// seek. A busy one resumes at whichever is nearest, and needs about four. So it runs alone.
+    fn get_start_time(&self, transfer: Transfer, now: Instant) -> Instant {
+        if !self.slices.detector.may_seek() {
+            return now;
+        }
+        self.list_running_transfers()
+            .filter(|job| transfer.is_large_read() || job.transfer.is_large_read())
+            .map(|job| job.started_at + EXCLUSIVE_READ_TIMEOUT)
+            .fold(self.slices.get_start_time(transfer, now), Instant::max)
     }
 
     /// Records the end of a running job. A failed transfer says nothing about the service rate.
@@ -181,7 +246,8 @@ impl<J> Queue<J> {
         match job.transfer {
             Transfer::Read(_) if succeeded => self.read_rate.record_sample(sample, now),
             Transfer::Write(_) if succeeded => self.write_rate.record_sample(sample, now),
-            Transfer::GroupedWrite(_) if succeeded => self.unsynced_samples.push_back(sample),
+            // It may have reached only the cache, so `finish_sync` measures it.
+            Transfer::GroupedWrite(_) if succeeded => {}
             _ => return,
         }
         self.transfer_finished_at = now;
@@ -190,30 +256,29 @@ impl<J> Queue<J> {
         }
     }
 
-    /// Shares the time of a group's fsyncs among its `write_count` writes, which may have reached
-    /// only the device's cache before. Returns the time of the writes alone.
-    pub fn finish_sync(
-        &mut self,
-        write_count: usize,
-        succeeded: bool,
-        started_at: Instant,
-        now: Instant,
-    ) -> Duration {
-        let write_count = write_count.min(self.unsynced_samples.len());
-        let samples: Vec<_> = self.unsynced_samples.drain(..write_count).collect();
-        let write_time = samples.iter().map(|sample| sample.service_time).sum();
-        if !succeeded {
-            return write_time;
-        }
-        let total_bytes: u64 = samples.iter().map(|sample| sample.bytes).sum();
-        let sync_time = now - started_at.max(self.transfer_finished_at);
-        for mut sample in samples {
-            sample.service_time += sync_time.mul_f64(sample.bytes as f64 / total_bytes as f64);
-            sample.latency += now - started_at;
-            self.write_rate.record_sample(sample, now);
-        }
+    /// Returns whether a commit would interrupt transfers or a group, on a disk that seeks.
+    pub fn is_busy_seeking(&self) -> bool {
+        let has_transfers = self.backlog_bytes > 0 && self.slices.detector.is_known_to_seek();
+        has_transfers || self.slices.has_group()
+    }
+
+    pub fn is_ready_to_sync(&self, now: Instant) -> bool {
+        self.slices.is_ready_to_sync(self.list_running_transfers().next().is_some(), now)
+    }
+
+    /// Records that the fsyncs of `group` have made `shard_count` shards durable.
+    pub fn finish_sync(&mut self, group: &Group, shard_count: usize, now: Instant) {
+        let (total_bytes, latency) =
+            (group.written_bytes + group.read_bytes, now - group.opened_at);
+        self.slices.pacer.record_sync(total_bytes, latency, now);
         self.transfer_finished_at = now;
-        write_time
+        let bytes = group.written_bytes.checked_div(shard_count as u64).unwrap_or(0);
+        if bytes > 0 {
+            let service_time = latency.mul_f64(bytes as f64 / total_bytes as f64);
+            for _ in 0..shard_count {
+                self.write_rate.record_sample(Sample { bytes, service_time, latency }, now);
+            }
+        }
     }
 
     pub fn has_running_jobs(&self) -> bool {

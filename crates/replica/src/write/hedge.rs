@@ -144,6 +144,10 @@ impl Hedge<'_> {
 
     /// Returns whether the disk has had nothing but stragglers to do, within the last `wait`.
     fn is_disk_idle(&self, wait: Duration) -> bool {
+        if !self.replica.disk.get_group_interval().is_zero() {
+            // The disk reports its writes only at the end of each group.
+            return false;
+        }
         let load = self.replica.disk.get_report().load;
         let Some(write_rate) = load.write_rate else { return false };
         let read_age = load.read_rate.map_or(Duration::MAX, |rate| rate.age);

@@ -188,6 +188,7 @@ impl FileSystem for Mount {
             is_register,
             is_log: path.ends_with(".log"),
             has_released_blocks: AtomicBool::new(false),
+            was_synced: AtomicBool::new(false),
             inode,
         }))
     }
@@ -288,6 +289,8 @@ struct OpenFile {
     is_log: bool,
     /// The holes of the register database fit into the blocks that it has released.
     has_released_blocks: AtomicBool,
+    /// Whether this handle was fsynced after its last write. As on a hard disk, that makes its next fsync quick.
+    was_synced: AtomicBool,
     inode: FileInode,
 }
 
@@ -332,6 +335,7 @@ impl File for OpenFile {
             self.mount.check_free_space()?;
         }
         inode.lock().current.write_bytes(data, offset as usize);
+        self.was_synced.store(false, Relaxed);
         Ok(())
     }
 
@@ -360,7 +364,8 @@ impl File for OpenFile {
             file.sync_changes();
             result
         };
-        if self.is_register { sync() } else { self.mount.run_sync(sync) }
+        let is_quick = self.is_register || self.was_synced.swap(true, Relaxed);
+        if is_quick { sync() } else { self.mount.run_sync(sync) }
     }
 
     /// A job cannot be suspended in a register file, whose cached writes are never dropped.

@@ -1,11 +1,9 @@
 //! Adds staged shards and markers to their uploads' directories, and fsyncs those.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use barrow_types::{PartInfo, UploadRef};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 
 use super::directory::{Directory, DirectoryAccess};
 use super::writer::TemporaryShard;
@@ -37,9 +35,11 @@ impl StagedShard {
     pub async fn commit(self) -> DiskResult<()> {
         let Self { shard, part, requester } = self;
         let receiver = shard.directory.queue_commit(Some(&shard), UploadFile::Shard(part));
-        let is_grouped = requester.is_some_and(|it| it.send(shard.directory.clone()).is_ok());
-        let delay = if is_grouped { Duration::MAX } else { Duration::ZERO };
-        shard.disk.wait_for_commit(&shard.directory, receiver, delay).await
+        let is_grouped = requester.is_some_and(|requester| {
+            requester.send(shard.directory.clone()).is_ok()
+                || shard.disk.join_next_group(&shard.directory)
+        });
+        shard.disk.wait_for_commit(&shard.directory, receiver, is_grouped).await
     }
 }
 
@@ -58,27 +58,26 @@ impl Directory {
 }
 
 impl Disk {
-    /// Like [`Self::store_markers`] for one `part`. It shares the fsync of the next group of shards,
-    /// if one is forming.
+    /// Like [`Self::store_markers`] for one `part`. On a busy hard disk it shares the fsync of the next
+    /// group of shards.
     pub async fn commit_marker(&self, upload: UploadRef, part: PartInfo) -> DiskResult<()> {
         let directory = self.0.uploads.get_directory(upload);
         let receiver = directory.queue_commit(None, UploadFile::Marker(part));
-        let delay = self.0.uploads.group_commit.add_directory(&directory);
-        self.wait_for_commit(&directory, receiver, delay).await
+        let is_grouped = self.join_next_group(&directory);
+        self.wait_for_commit(&directory, receiver, is_grouped).await
     }
 
-    /// Returns the result from `receiver`, and commits `directory` if no group has done so after `delay`.
+    /// Returns the result from `receiver`, and commits `directory` unless a group will.
     async fn wait_for_commit(
         &self,
         directory: &Arc<Directory>,
         receiver: ResultReceiver,
-        delay: Duration,
+        is_grouped: bool,
     ) -> DiskResult<()> {
         let own_batch = async {
-            if !delay.is_zero() {
-                sleep(delay).await;
+            if !is_grouped {
+                self.commit_pending_shards(vec![directory.clone()]).await;
             }
-            self.commit_pending_shards(vec![directory.clone()]).await;
             std::future::pending().await
         };
         let outcome = tokio::select! {

@@ -20,6 +20,9 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 const MAX_READ_SIZE: u64 = 64 << 20;
 const VERIFICATION_READ_SIZE: u64 = 64 * STORED_BLOCK_SIZE as u64;
+/// A job reads this much at a time. The kernel would cut more into commands that a drive reorders, at
+/// the cost of seeks, and the drive's own read-ahead covers the check of one step.
+const VERIFICATION_STEP_SIZE: u64 = 16 * STORED_BLOCK_SIZE as u64;
 
 impl Disk {
     /// Reads `range` of the appended byte stream. The caller verifies the block checksums.
@@ -55,15 +58,11 @@ impl Disk {
     ) -> DiskResult<Option<Fingerprint>> {
         let mut fingerprint = Fingerprint::default();
         let footer = self.build_footer(upload, part);
-        let length = footer.get_offset();
-        let read_count = (length / VERIFICATION_READ_SIZE).max(1);
-        for index in 0..read_count {
-            let start = index * VERIFICATION_READ_SIZE;
-            let end = if index + 1 == read_count { length } else { start + VERIFICATION_READ_SIZE };
+        for range in split_range(0..footer.get_offset(), VERIFICATION_READ_SIZE) {
             let footer = footer.clone();
-            let request = Request::new(class, Transfer::Read(end - start));
+            let request = Request::new(class, Transfer::Read(range.end - range.start));
             let verified = self.run_request(request, move |_, file_system| {
-                verify_range(file_system, &footer, start..end, fingerprint)
+                verify_range(file_system, &footer, range, fingerprint)
             });
             match verified.await {
                 Ok(extended) => fingerprint = extended,
@@ -134,6 +133,15 @@ pub fn check_read_range(part: &PartInfo, range: &Range<u64>) -> DiskResult<u64> 
     })
 }
 
+/// Cuts `range` into pieces of `size`, of which the last also takes the remainder.
+fn split_range(range: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    let count = ((range.end - range.start) / size).max(1);
+    (0..count).map(move |index| {
+        let start = range.start + index * size;
+        start..if index + 1 == count { range.end } else { start + size }
+    })
+}
+
 /// Verifies the blocks in `range` and, if they are the last ones, the rest of the file. Returns
 /// `fingerprint` with those blocks appended.
 fn verify_range(
@@ -153,16 +161,19 @@ fn verify_range(
     if !footer.is_valid_file_size(file_size) {
         return Err(DiskError::Corrupt(path));
     }
-    let is_last = range.end == footer.get_offset();
-    let read_end = if is_last { file_size } else { range.end };
-    let blocks_length = (range.end - range.start) as usize;
-    let buffer = file.read_from_device(range.start, (read_end - range.start) as usize)?;
-
-    let (blocks, tail) = buffer.split_at(blocks_length);
     let identity = PartIdentity::new(upload.id, part.number, part.version);
-    let first_stripe = range.start / STORED_BLOCK_SIZE as u64;
-    let is_intact = (!is_last || footer.matches_file_tail(tail)?)
-        && identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok();
-    fingerprint.append_blocks(identity, blocks);
-    if is_intact { Ok(fingerprint) } else { Err(DiskError::Corrupt(path)) }
+    for step in split_range(range, VERIFICATION_STEP_SIZE) {
+        let is_last = step.end == footer.get_offset();
+        let read_end = if is_last { file_size } else { step.end };
+        let buffer = file.read_from_device(step.start, (read_end - step.start) as usize)?;
+        let (blocks, tail) = buffer.split_at((step.end - step.start) as usize);
+        let first_stripe = step.start / STORED_BLOCK_SIZE as u64;
+        let is_intact = (!is_last || footer.matches_file_tail(tail)?)
+            && identity.verify_blocks(*shard_index, first_stripe, blocks).is_ok();
+        if !is_intact {
+            return Err(DiskError::Corrupt(path));
+        }
+        fingerprint.append_blocks(identity, blocks);
+    }
+    Ok(fingerprint)
 }

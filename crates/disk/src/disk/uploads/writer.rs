@@ -22,7 +22,7 @@ use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode, ShardPurpose};
 
 const MAX_WRITER_COUNT: usize = 4096;
-/// The memory in which the writers of a disk with slow fsyncs collect extents of [`MAX_EXTENT_SIZE`].
+/// The memory in which the writers of a disk that seeks collect extents of [`MAX_EXTENT_SIZE`].
 pub const BUFFER_BUDGET_BYTES: u64 = 288 << 20;
 /// Without that, each writer collects its share of this. Reusing little memory saves CPU time.
 pub const BUFFER_RESERVE_BYTES: u64 = 64 << 20;
@@ -214,7 +214,7 @@ impl ShardWriter {
         if !self.has_full_extent(own_share) {
             return Ok(());
         }
-        let needs_large_extents = uploads.group_commit.has_slow_syncs();
+        let needs_large_extents = self.shard.disk.0.io.may_seek();
         if needs_large_extents && !has_memory() {
             uploads.group_commit.wait_for_memory(has_memory).await;
         }
@@ -249,9 +249,9 @@ impl ShardWriter {
         let requester = if self.get_size()? < MIN_GROUPED_FILE_SIZE.get() {
             self.write_pages(Transfer::Write, |_, write| Ok(write()?.sync_data()?)).await?;
             None
-        } else if !self.shard.disk.0.uploads.group_commit.has_slow_syncs() {
+        } else if !self.shard.disk.0.io.may_seek() {
             let write = self.write_pages(Transfer::Write, |shard, write| {
-                Ok(shard.disk.0.uploads.group_commit.sync_and_measure(&*write()?)?)
+                Ok(shard.disk.0.io.sync_and_measure(&*write()?, false)?)
             });
             write.await?;
             None

@@ -1,13 +1,15 @@
+use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Barrier};
+use std::sync::{Arc, Barrier, Once};
 
 use barrow_types::{UploadId, UploadRef};
 use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::*;
-use crate::Faults;
 use crate::disk::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
+use crate::io::{Request, Transfer};
 use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
 
 /// A part of this size has shards that are fsynced in groups.
@@ -58,21 +60,58 @@ async fn one_failed_fsync_fails_its_whole_group_and_no_later_one() {
     assert_eq!(fixture.disk.get_report().load.backlog_bytes, 0);
 }
 
+/// Returns a file whose first fsync takes as long as on a hard disk.
+fn create_hard_disk_file() -> impl File {
+    let is_synced = AtomicBool::new(false);
+    FakeFile(move || {
+        if !is_synced.swap(true, SeqCst) {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    })
+}
+
 #[tokio::test]
-async fn disk_uses_groups_only_while_its_fsyncs_are_slow() {
+async fn disk_uses_groups_only_while_it_seeks() {
     let fixture = Fixture::new().await;
-    let group_commit = &fixture.disk.0.uploads.group_commit;
-    let count_groups = || group_commit.state.lock().group_number;
+    let (io, (part, shard)) = (&fixture.disk.0.io, encode_part(1, 0, PART_SIZE));
+    let is_shard_grouped = async || {
+        let mut writer = fixture.create_writer(&part).unwrap();
+        writer.append(shard.clone()).await.unwrap();
+        writer.stage(part.clone()).await.unwrap().requester.is_some()
+    };
     wait_until(|| {
-        group_commit.sync_and_measure(&FakeFile(|| Ok(()))).unwrap();
-        !group_commit.has_slow_syncs()
+        io.sync_and_measure(&FakeFile(|| Ok(())), false).unwrap();
+        !io.may_seek()
     })
     .await;
-    fixture.set_faults(Faults { sync_time: Some(SLOW_SYNC_TIME), ..Faults::default() });
-    for (number, expected_count) in [(1, 0), (2, 1), (3, 2)] {
-        fixture.commit_part(number, 0, PART_SIZE).await.unwrap();
-        assert_eq!(count_groups(), expected_count);
-    }
+    assert!(!is_shard_grouped().await);
+    wait_until(|| {
+        io.sync_and_measure(&create_hard_disk_file(), true).unwrap();
+        io.may_seek()
+    })
+    .await;
+    assert!(is_shard_grouped().await);
+}
+
+#[tokio::test]
+async fn marker_waits_for_an_open_group_which_a_failed_write_also_ends() {
+    let fixture = Fixture::new().await;
+    let (disk, (part, _)) = (&fixture.disk, encode_part(1, 0, PART_SIZE));
+    let grouped = GroupedWrite::new(disk, 1);
+    let request = Request::new(IoClass::Client, Transfer::GroupedWrite(1));
+    disk.run_request(request, |_, _| Ok(())).await.unwrap();
+
+    let mut marker = Box::pin(disk.commit_marker(UPLOAD, part.clone()));
+    assert!((&mut marker).now_or_never().is_none());
+    assert_eq!(disk.0.uploads.group_commit.state.lock().directories.len(), 1);
+    marker.await.unwrap();
+    assert_eq!(disk.get_inventory(UPLOAD).await.unwrap().markers, [part]);
+
+    disk.run_request(request, |_, _| Ok(())).await.unwrap();
+    assert!(disk.0.io.is_busy_seeking());
+    assert!(grouped.run_write(|| Err(DiskError::Full)).is_err());
+    wait_until(|| !disk.0.io.is_busy_seeking()).await;
 }
 
 #[tokio::test]
@@ -80,8 +119,10 @@ async fn stuck_fsync_delays_only_its_own_group() {
     let fixture = Fixture::new().await;
     let barrier = Arc::new(Barrier::new(2));
     let file_barrier = barrier.clone();
+    // The group repeats a slow fsync to measure the device.
+    let first_sync = Once::new();
     let stuck = add_file(&fixture.disk, move || {
-        file_barrier.wait();
+        first_sync.call_once(|| _ = file_barrier.wait());
         Ok(())
     });
     wait_until(|| fixture.disk.0.uploads.group_commit.state.lock().members.is_empty()).await;

@@ -1,5 +1,7 @@
 //! Runs the scheduling policy against a model of a disk with one FIFO queue.
 
+mod hard_disk;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

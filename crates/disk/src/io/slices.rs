@@ -1,0 +1,189 @@
+//! Divides the time of a hard disk into slices that are long enough to pay for their seeks.
+//!
+//! The disk runs this cycle, and skips each step for which it has no work:
+//!
+//! 1. It writes a *group* of shards back to back. Reads wait, except for a few small ones of clients.
+//! 2. It starts no transfer while the group is fsynced and committed, so the head stays at the journal.
+//! 3. It reads, until the reading lanes have caught up with their share of the [queue](super::queue).
+//!
+//! A group ends when it is large, or when the disk would otherwise become idle. So the disk is busy
+//! for the whole life of a group, whose duration therefore measures the disk's rate.
+//!
+//! Sizes stand for time wherever possible, so the same rules hold at any speed of the disk.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::pacer::Pacer;
+use super::seek_detector::SeekDetector;
+use super::{IoClass, Transfer};
+
+/// About a second of a hard disk, on which the commit of a group takes 40 ms.
+pub const MAX_GROUP_BYTES: u64 = 192 << 20;
+/// Ends the group of a disk that has become slow.
+const MAX_GROUP_AGE: Duration = Duration::from_secs(3);
+/// A group ends while the writes that are left amount to this fraction of it. They keep the disk busy
+/// until the group's clients have sent their next parts.
+const REMAINDER_DIVISOR: u64 = 2;
+/// Without more writes, a group lets this much reading pass, in the hope that some will arrive.
+const MAX_READ_BYTES_PER_IDLE_GROUP: u64 = 64 << 20;
+/// A small read of a client interrupts a group after this many bytes of uninterrupted writing.
+const MIN_WRITE_SLICE_BYTES: u64 = 32 << 20;
+/// What a hard disk transfers in the time of one seek and half a revolution.
+const SEEK_COST_BYTES: u64 = 2 << 20;
+/// How long the fsyncs of a group wait for running transfers. Later writes join the next group.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The work since a write or a commit first needed an fsync.
+pub struct Group {
+    pub opened_at: Instant,
+    pub written_bytes: u64,
+    /// Includes [`SEEK_COST_BYTES`] for each read.
+    pub read_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Transferring,
+    /// As `Transferring`, and a task waits to fsync the group.
+    SyncRequested,
+    /// The group has ended, and its running transfers have until this time to finish.
+    Draining(Instant),
+    Syncing,
+}
+
+pub struct Slices {
+    pub detector: SeekDetector,
+    pub pacer: Pacer,
+    phase: Phase,
+    group: Option<Group>,
+    /// The bytes of the open group that were written since the last read.
+    slice_bytes: u64,
+}
+
+/// What the lanes of the queue have waiting.
+pub struct Backlog {
+    pub write_bytes: u64,
+    /// Scrub does not count, so that it never delays a commit.
+    pub has_reads: bool,
+}
+
+impl Slices {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            detector: SeekDetector::default(),
+            pacer: Pacer::new(now),
+            phase: Phase::Transferring,
+            group: None,
+            slice_bytes: 0,
+        }
+    }
+
+    /// Returns what `transfer` costs in addition to its bytes.
+    pub fn get_seek_cost(&self, transfer: Transfer) -> u64 {
+        let is_sequential = matches!(transfer, Transfer::GroupedWrite(_));
+        if is_sequential || !self.detector.is_known_to_seek() { 0 } else { SEEK_COST_BYTES }
+    }
+
+    /// Returns whether a job must let the writes of other lanes go first.
+    pub fn is_deferred(&self, class: IoClass, transfer: Transfer) -> bool {
+        let is_urgent = class == IoClass::Client && !transfer.is_large_read();
+        let may_interrupt = is_urgent && self.slice_bytes >= MIN_WRITE_SLICE_BYTES;
+        self.detector.may_seek() && !transfer.is_write() && self.slice_bytes > 0 && !may_interrupt
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.detector.may_seek() && matches!(self.phase, Phase::Draining(_) | Phase::Syncing)
+    }
+
+    pub fn has_group(&self) -> bool {
+        self.group.is_some() || self.phase != Phase::Transferring
+    }
+
+    /// Returns when the drive's write cache allows `transfer` to start.
+    pub fn get_start_time(&self, transfer: Transfer, now: Instant) -> Instant {
+        if transfer.is_write() {
+            self.pacer.get_next_write_time(now)
+        } else if transfer.is_large_read() {
+            // The drive would otherwise return to its cached writes after every read.
+            self.pacer.predict_drain_time(0, now)
+        } else {
+            now
+        }
+    }
+
+    pub fn record_start(&mut self, transfer: Transfer, now: Instant) {
+        if let Transfer::GroupedWrite(_) = transfer {
+            self.open_group(now);
+        }
+        let size = transfer.get_size();
+        match &mut self.group {
+            Some(group) if transfer.is_write() => {
+                group.written_bytes += size;
+                self.slice_bytes += size;
+                self.pacer.record_write(size, now);
+            }
+            Some(group) => {
+                group.read_bytes += size + SEEK_COST_BYTES;
+                self.slice_bytes = 0;
+            }
+            None => {}
+        }
+    }
+
+    fn open_group(&mut self, now: Instant) {
+        self.group.get_or_insert(Group { opened_at: now, written_bytes: 0, read_bytes: 0 });
+    }
+
+    /// Lets the group end once it is due. [`Self::resume_transfers`] must follow.
+    pub fn request_sync(&mut self, now: Instant) {
+        if self.phase == Phase::Transferring {
+            self.open_group(now);
+            self.phase = Phase::SyncRequested;
+        }
+    }
+
+    /// Ends the group if it is due. Returns when the phase changes next, unless a job does that first.
+    pub fn update_phase(&mut self, backlog: &Backlog, now: Instant) -> Option<Instant> {
+        if let (Phase::SyncRequested, Some(group)) = (self.phase, &self.group) {
+            let due_at = self.compute_due_time(group, backlog, now);
+            if due_at > now {
+                return Some(due_at);
+            }
+            self.phase = Phase::Draining(now + DRAIN_TIMEOUT);
+        }
+        match self.phase {
+            Phase::Draining(deadline) if deadline > now => Some(deadline),
+            _ => None,
+        }
+    }
+
+    fn compute_due_time(&self, group: &Group, backlog: &Backlog, now: Instant) -> Instant {
+        if group.written_bytes >= MAX_GROUP_BYTES || !self.detector.may_seek() {
+            return now;
+        }
+        let deadline = group.opened_at + MAX_GROUP_AGE;
+        let prefers_reads = backlog.has_reads && group.read_bytes < MAX_READ_BYTES_PER_IDLE_GROUP;
+        match (group.written_bytes / REMAINDER_DIVISOR).checked_sub(backlog.write_bytes) {
+            Some(cached_bytes) if !prefers_reads => {
+                deadline.min(self.pacer.predict_drain_time(cached_bytes, now))
+            }
+            _ => deadline,
+        }
+    }
+
+    pub fn is_ready_to_sync(&self, has_running_transfers: bool, now: Instant) -> bool {
+        matches!(self.phase, Phase::Draining(deadline) if deadline <= now || !has_running_transfers)
+    }
+
+    /// Takes the group, whose fsyncs start now.
+    pub fn begin_sync(&mut self) -> Option<Group> {
+        (self.phase, self.slice_bytes) = (Phase::Syncing, 0);
+        self.group.take()
+    }
+
+    pub fn resume_transfers(&mut self) {
+        self.phase = Phase::Transferring;
+    }
+}

@@ -1,0 +1,80 @@
+//! How group commit asks the scheduler for the disk, and tells it the times of its fsyncs.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::seek_detector::SLOW_SYNC_TIME;
+use super::{DiskIo, Group};
+use crate::File;
+
+/// A slow fsync is repeated until it is quick, up to this often. On a hard disk, a repetition is slow
+/// only if it meets the fsync of a metadata job.
+const MAX_REPEAT_COUNT: usize = 3;
+
+/// Once its group is due, only metadata jobs start until this is dropped.
+pub(crate) struct SyncTurn<'a>(&'a DiskIo);
+
+impl DiskIo {
+    /// Returns whether the device behaves like a hard disk. It is assumed to until it is measured.
+    pub(crate) fn may_seek(&self) -> bool {
+        self.0.queue.lock().slices.detector.may_seek()
+    }
+
+    /// Returns whether a commit should wait for the next group instead of interrupting the disk.
+    pub(crate) fn is_busy_seeking(&self) -> bool {
+        self.0.queue.lock().is_busy_seeking()
+    }
+
+    /// Waits until the current group is due and its writes have finished.
+    pub(crate) async fn wait_for_sync_turn(&self) -> (SyncTurn<'_>, Group) {
+        let turn = SyncTurn(self);
+        loop {
+            let ready = self.0.ready_to_sync.notified();
+            {
+                let (mut queue, now) = (self.0.queue.lock(), Instant::now());
+                queue.slices.request_sync(now);
+                if queue.is_ready_to_sync(now)
+                    && let Some(group) = queue.slices.begin_sync()
+                {
+                    return (turn, group);
+                }
+            }
+            self.start_jobs();
+            ready.await;
+        }
+    }
+
+    /// Records that the fsyncs of `group` have made `shard_count` shards durable.
+    pub(crate) fn record_sync(&self, group: &Group, shard_count: usize) {
+        self.0.queue.lock().finish_sync(group, shard_count, Instant::now());
+    }
+
+    /// Fsyncs the new `file`, and measures the device by that. `has_turn` says that no transfer runs.
+    pub(crate) fn sync_and_measure(&self, file: &dyn File, has_turn: bool) -> io::Result<()> {
+        let time_sync = || {
+            let started_at = Instant::now();
+            file.sync_data().map(|()| started_at.elapsed())
+        };
+        let first = time_sync()?;
+        let mut second: Option<Duration> = None;
+        for _ in 0..if has_turn { MAX_REPEAT_COUNT } else { 0 } {
+            let shortest = second.unwrap_or(first);
+            if shortest >= SLOW_SYNC_TIME {
+                second = Some(shortest.min(time_sync()?));
+            }
+        }
+        self.0.queue.lock().slices.detector.record_sync(first, second, Instant::now());
+        Ok(())
+    }
+}
+
+impl Drop for SyncTurn<'_> {
+    fn drop(&mut self) {
+        self.0.0.queue.lock().slices.resume_transfers();
+        // The task of another opening of the disk must repeat its request.
+        self.0.0.ready_to_sync.notify_waiters();
+        self.0.start_jobs();
+    }
+}
