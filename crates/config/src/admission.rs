@@ -6,6 +6,11 @@ use serde::Deserialize;
 
 use crate::error::{InvalidValue, check_range};
 
+/// The defaults are for this many disks per node. They grow in proportion to more.
+const BASE_DISK_COUNT: usize = 12;
+/// Each waiting request occupies a connection, and this is half of the default `s3.max_connections`.
+const MAX_DEFAULT_QUEUE_LIMIT: usize = 4096;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdmissionConfig {
@@ -25,6 +30,18 @@ impl Default for AdmissionConfig {
 }
 
 impl AdmissionConfig {
+    /// Scales the values that `section`, the same section as it is written, does not set.
+    pub(crate) fn scale_defaults(&mut self, section: Option<&toml::Value>, disks_per_node: usize) {
+        let is_default = |key| section.and_then(|section| section.get(key)).is_none();
+        let scale_value = |value| value * disks_per_node.max(BASE_DISK_COUNT) / BASE_DISK_COUNT;
+        if is_default("permits") {
+            self.permits = scale_value(self.permits);
+        }
+        if is_default("queue_limit") {
+            self.queue_limit = scale_value(self.queue_limit).min(MAX_DEFAULT_QUEUE_LIMIT);
+        }
+    }
+
     pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {
         check_range("admission.permits", self.permits, 1..=65_536)?;
         check_range("admission.queue_limit", self.queue_limit, 0..=1_000_000)?;

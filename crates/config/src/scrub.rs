@@ -9,6 +9,10 @@ use crate::error::{InvalidValue, check_range};
 
 const DEFAULT_INTERVAL: Duration = Duration::from_hours(24 * 14);
 const DEFAULT_INTERVAL_WITH_BANDWIDTH: Duration = Duration::from_hours(24 * 7);
+/// A larger disk gets a proportionally longer default interval. Scrub then reads at most 521 TB a
+/// year from it, and drives are rated for 550.
+const MAX_CAPACITY_AT_DEFAULT_INTERVAL: ByteSize = ByteSize::tb(20);
+const MAX_INTERVAL: Duration = Duration::from_hours(24 * 365);
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,16 +26,20 @@ pub struct ScrubConfig {
 }
 
 impl ScrubConfig {
-    /// Returns the time from the start of one pass over a disk to the start of the next. With
-    /// `bandwidth`, it counts from the end of the pass.
-    pub fn get_interval(&self) -> Duration {
-        let default = self.bandwidth.map_or(DEFAULT_INTERVAL, |_| DEFAULT_INTERVAL_WITH_BANDWIDTH);
+    /// Returns the time from the start of one pass over a disk of `capacity_bytes` to the start of the
+    /// next. With `bandwidth`, it counts from the end of the pass.
+    pub fn get_interval(&self, capacity_bytes: u64) -> Duration {
+        let factor = capacity_bytes as f64 / MAX_CAPACITY_AT_DEFAULT_INTERVAL.as_u64() as f64;
+        let default = match self.bandwidth {
+            None => DEFAULT_INTERVAL.mul_f64(factor.max(1.0)).min(MAX_INTERVAL),
+            Some(_) => DEFAULT_INTERVAL_WITH_BANDWIDTH,
+        };
         self.interval.unwrap_or(default)
     }
 
     pub(crate) fn validate_values(&self) -> Result<(), InvalidValue> {
-        let range = Duration::from_secs(1)..=Duration::from_hours(24 * 365);
-        check_range("scrub.interval", self.get_interval(), range)?;
+        let range = Duration::from_secs(1)..=MAX_INTERVAL;
+        self.interval.map_or(Ok(()), |interval| check_range("scrub.interval", interval, range))?;
         self.bandwidth.map_or(Ok(()), |bandwidth| {
             check_range("scrub.bandwidth", bandwidth, ByteSize::kb(1)..=ByteSize::tb(1))
         })

@@ -58,6 +58,24 @@ fn a_file_from_any_editor_gives_the_same_values() {
 }
 
 #[test]
+fn admission_defaults_follow_the_disks_and_explicit_settings_stay_fixed() {
+    let get_limits = |disk_count: usize, permits_line: &str| {
+        let disks = Vec::from_iter((0..disk_count).map(|index| format!("/d{index}")));
+        let text = VALID_TEXT.replace("permits = 32", permits_line);
+        let lines = text.lines().map(|line| match line.starts_with("disks = ") {
+            true => format!("disks = {disks:?}"),
+            false => line.to_owned(),
+        });
+        let config = parse_config(&Vec::from_iter(lines).join("\n")).unwrap();
+        (config.admission.permits, config.admission.queue_limit)
+    };
+    assert_eq!(get_limits(4, ""), (32, 1024));
+    assert_eq!(get_limits(12, ""), (32, 1024));
+    assert_eq!(get_limits(60, ""), (160, 4096));
+    assert_eq!(get_limits(60, "permits = 32\nqueue_limit = 1024"), (32, 1024));
+}
+
+#[test]
 fn an_error_names_the_file_the_key_and_the_value() {
     for (original, replacement, expected_key, expected_value) in [
         ("permits = 32", "permits = 0", "admission.permits", "0"),

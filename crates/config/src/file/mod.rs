@@ -78,6 +78,13 @@ impl ConfigFile {
         validate_nodes(&self.nodes)
     }
 
+    /// Returns the mean number of disks of a node that has not been removed, without spares. Every node
+    /// is a gateway for all sets, so its traffic follows this mean and not its own disks.
+    fn count_disks_per_node(&self) -> usize {
+        let disk_count: usize = self.nodes.iter().map(|node| node.disks.len()).sum();
+        disk_count.div_ceil(self.nodes.iter().filter(|node| !node.removed).count().max(1))
+    }
+
     fn build_epochs(&self) -> Result<Vec<Arc<ClusterMap>>, ErrorKind> {
         let list_layouts = |nodes: &[NodeConfig]| nodes.iter().map(NodeConfig::to_layout).collect();
         let mut groups = self.nodes.chunk_by(|left, right| left.expansion == right.expansion);
@@ -147,7 +154,8 @@ impl Config {
     pub fn parse_text(text: &str, path: &Path) -> Result<Self, ConfigError> {
         let mut file = ConfigFile::parse_text(text).map_err(|kind| ConfigError::new(path, kind))?;
         file.validate_values().map_err(|error| ConfigError::new(path, error))?;
-        let document = text.parse().expect("the text has parsed as TOML");
+        let document: toml::Table = text.parse().expect("the text has parsed as TOML");
+        file.admission.scale_defaults(document.get("admission"), file.count_disks_per_node());
         let section_digests = file.compute_section_digests(&document);
         file.resolve_paths(path.parent().unwrap_or(path));
         let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;

@@ -35,7 +35,7 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
     let stored = replica.disk.read_scrub_progress().await.ok().flatten();
     // A new disk may be filled at once, and its first pass can take most of an interval.
     let config = &replica.config.scrub;
-    let age = config.bandwidth.map_or(config.get_interval() / 2, |_| Duration::ZERO);
+    let age = config.bandwidth.map_or(get_interval(&replica) / 2, |_| Duration::ZERO);
     let progress = stored.unwrap_or(ScrubProgress::IdleSince(get_past_timestamp(&replica, age)));
     let mut scrub = Scrub {
         replica: replica.clone(),
@@ -53,6 +53,10 @@ pub async fn run_scrub(replica: Arc<MaintainedReplica>) {
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+fn get_interval(replica: &MaintainedReplica) -> Duration {
+    replica.config.scrub.get_interval(replica.disk.get_report().space.total_bytes)
 }
 
 fn get_past_timestamp(replica: &MaintainedReplica, age: Duration) -> Timestamp {
@@ -90,7 +94,7 @@ impl Scrub {
                 // After the clock is set back, the interval counts from now.
                 let now = self.replica.environment.get_timestamp();
                 self.progress = ScrubProgress::IdleSince(time.min(now));
-                let interval = self.replica.config.scrub.get_interval();
+                let interval = get_interval(&self.replica);
                 let delay = interval.saturating_sub(now.duration_since(time));
                 if delay.is_zero() {
                     self.start_pass();
@@ -128,7 +132,7 @@ impl Scrub {
         let config = self.replica.config.scrub.clone();
         let share = pace::PLANNED_SHARE * verified_count as f64 / upload_count.max(1) as f64;
         let estimated_start =
-            get_past_timestamp(&self.replica, config.get_interval().mul_f64(share));
+            get_past_timestamp(&self.replica, get_interval(&self.replica).mul_f64(share));
         let started_at = *self.pass.started_at.get_or_insert(estimated_start);
         loop {
             let uploads = self.list_readable_uploads(after).await?;
@@ -233,10 +237,9 @@ impl Scrub {
             metrics::counter!("barrow_scrub_verified_bytes_total").increment(length);
 
             let space = self.replica.disk.get_report().space;
-            let stored_bytes = space.total_bytes.saturating_sub(space.available_bytes);
             let next_start = scrubber.due_at.lock().as_mut().map(|due_at| {
                 let config = &self.replica.config.scrub;
-                pace::advance_schedule(config, stored_bytes, length, started_at, due_at)
+                pace::advance_schedule(config, space, length, started_at, due_at)
             });
             let requested = scrubber.requested.notified();
             let is_requested = if let Some(next_start) = next_start {

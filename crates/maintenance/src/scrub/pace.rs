@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use barrow_config::ScrubConfig;
+use barrow_disk::Space;
 use tokio::time::Instant;
 
 /// What a shard costs at least against a bandwidth, as an allowance for seeks.
@@ -18,7 +19,7 @@ const CATCH_UP_FACTOR: u32 = 2;
 /// bytes that was started at `started_at`. Returns when the next shard may start.
 pub fn advance_schedule(
     config: &ScrubConfig,
-    stored_bytes: u64,
+    space: Space,
     length: u64,
     started_at: Instant,
     due_at: &mut Instant,
@@ -30,8 +31,9 @@ pub fn advance_schedule(
         *due_at += duration;
         return started_at + duration;
     }
+    let stored_bytes = space.total_bytes.saturating_sub(space.available_bytes);
     let fraction = length as f64 / stored_bytes.max(length).max(1) as f64;
-    let planned = config.get_interval().mul_f64(PLANNED_SHARE * fraction);
+    let planned = config.get_interval(space.total_bytes).mul_f64(PLANNED_SHARE * fraction);
     let duration = planned.min(get_duration(MIN_BYTES_PER_SECOND));
     *due_at += duration;
     (started_at + duration / CATCH_UP_FACTOR).max(*due_at)
@@ -44,12 +46,13 @@ mod tests {
     const DAY: Duration = Duration::from_hours(24);
     const TB: u64 = 1_000_000_000_000;
 
-    /// Returns the days that a pass over `stored_bytes` takes if it begins with a stall.
+    /// Returns the days that a pass over a full disk of `stored_bytes` takes if it begins with a stall.
     fn count_days(config: &ScrubConfig, stored_bytes: u64, length: u64, stall: Duration) -> f64 {
         let started_at = Instant::now();
         let (mut now, mut due_at) = (started_at + stall, started_at);
+        let space = Space { total_bytes: stored_bytes, available_bytes: 0 };
         for _ in 0..stored_bytes / length {
-            now = advance_schedule(config, stored_bytes, length, now, &mut due_at);
+            now = advance_schedule(config, space, length, now, &mut due_at);
         }
         ((now - started_at).div_duration_f64(DAY) * 10.0).round() / 10.0
     }
@@ -68,6 +71,13 @@ mod tests {
     fn a_configured_bandwidth_is_never_exceeded() {
         let config = ScrubConfig { bandwidth: "10MB".parse().ok(), interval: None };
         assert_eq!(count_days(&config, 20 * TB, 8 << 20, 5 * DAY), 28.1);
-        assert_eq!(config.get_interval(), 7 * DAY);
+        assert_eq!(config.get_interval(30 * TB), 7 * DAY);
+    }
+
+    #[test]
+    fn only_the_default_interval_grows_with_the_capacity() {
+        assert_eq!(count_days(&ScrubConfig::default(), 30 * TB, 8 << 20, Duration::ZERO), 18.9);
+        let config = ScrubConfig { bandwidth: None, interval: Some(14 * DAY) };
+        assert_eq!(count_days(&config, 30 * TB, 8 << 20, Duration::ZERO), 12.6);
     }
 }
