@@ -10,9 +10,9 @@ from typing import Any
 
 BUCKET = "masters"
 UPLOAD_KEY = "render"
-# The full-size site. The counts of clients and readers scale with the cluster's disks.
-SITE_DISK_COUNT = 48 * 12
-SITE_CLIENT_COUNT = 400
+SET_SIZE = 12
+# The counts of clients and readers scale with the cluster's disks, from those of this site.
+SITE_DISK_COUNT = 48 * SET_SIZE
 SITE_READER_COUNT = 96
 DATA_SHARD_FRACTION = 8 / 12
 KIB = 1 << 10
@@ -30,6 +30,8 @@ class Faults:
     straggle_rate: float = 0
     slow_disk_count: int = 0
     dead_disk_count: int = 0
+    # Sets in which the slow disk changes every 20 to 30 s.
+    moving_fault_count: int = 0
     # Disks with a fault that `barrow bench sweep` draws.
     random_disk_count: int = 0
     # Sets at a tenth of their speed.
@@ -48,6 +50,7 @@ class Experiment:
     # None lets each client upload one master.
     duration_seconds: int | None = None
     warmup_seconds: int = 0
+    clients_per_set: float = 400 / 48
     part_size: int = 4096 * KIB
     # The parts in flight then take 14 s to write, as at full size.
     disk_bytes_per_s: int = 5_000_000
@@ -63,6 +66,21 @@ class Experiment:
 
 DEGRADED = Faults(straggle_rate=0.03, slow_disk_count=12, dead_disk_count=6, has_lost_node=True)
 RANDOM = Faults(random_disk_count=30, slow_set_count=2, has_lost_node=True, has_starved_node=True)
+# 2,000 clients on 174 sets. Parts and disks are a 64th of 64 MiB and of the peak's 78 MB/s.
+DENSE = Experiment(
+    "16-160",
+    260,
+    clients_per_set=2000 / 174,
+    part_size=1024 * KIB,
+    disk_bytes_per_s=1_220_000,
+    faults=Faults(
+        straggle_rate=0.03,
+        slow_disk_count=20,
+        dead_disk_count=10,
+        moving_fault_count=20,
+        has_lost_node=True,
+    ),
+)
 EXPERIMENTS = {
     "healthy": Experiment("24-72", 135, duration_seconds=105, warmup_seconds=45),
     # A generation of masters takes 42 s.
@@ -77,6 +95,11 @@ EXPERIMENTS = {
     "random": Experiment("24-72", 210, duration_seconds=160, warmup_seconds=60, faults=RANDOM),
     # The operator adds nodes, restarts them or cuts their power meanwhile.
     "operations": Experiment("16-48", 370, duration_seconds=285, disk_bytes_per_s=1_500_000),
+    "dense-wave": DENSE,
+    # A generation of masters takes 60 s.
+    "dense-steady": dataclasses.replace(
+        DENSE, parts_per_master="24-72", release_second=220, duration_seconds=170, warmup_seconds=70
+    ),
     # Light enough for five nodes on one machine.
     "scaling": Experiment(
         "16-96",
@@ -121,7 +144,9 @@ def sleep_until(unix_time: float) -> None:
 
 
 def list_disks(node: dict[str, Any]) -> list[str]:
-    return [f"{node['name']}/disk{index}" for index in range(len(node["disks"]))]
+    """Return the ids of the disks and spares of `node`."""
+    counts = {"disk": len(node["disks"]), "spare": len(node.get("spares", []))}
+    return [f"{node['name']}/{kind}{index}" for kind in counts for index in range(counts[kind])]
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:

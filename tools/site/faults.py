@@ -38,6 +38,7 @@ class Condition:
 
 
 DEAD = Condition(error_rate=1)
+SLOW = Condition(speed_share=1 / SLOW_DISK_RATIO)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -81,7 +82,11 @@ class FaultPlan:
         self.disk_faults: list[tuple[DiskFault, list[str], int]] = []
         self.slow_set_disks: set[str] = set()
 
-        pending = [DiskFault(Condition(speed_share=1 / SLOW_DISK_RATIO))] * faults.slow_disk_count
+        pending = [DiskFault(SLOW)] * faults.slow_disk_count
+        pending += [
+            DiskFault(SLOW, -generator.uniform(0, 20), "moving", generator.randint(20, 30))
+            for _ in range(faults.moving_fault_count)
+        ]
         pending += [DiskFault(DEAD)] * faults.dead_disk_count
         if faults.random_disk_count:
             pending += draw_sweep_faults(binary, seed, faults.random_disk_count)
@@ -116,7 +121,8 @@ class FaultPlan:
         condition = Condition(straggle_rate=self.experiment.faults.straggle_rate)
         for fault, disks, first_member in self.disk_faults:
             member = fault.find_member(first_member, min(second, self.experiment.release_second))
-            if member is not None and disks[member] == disk:
+            # A fault that moves onto a dead disk does not revive it.
+            if member is not None and disks[member] == disk and condition != DEAD:
                 is_lost = fault.kind == "constant" and fault.condition == DEAD
                 condition = fault.condition if is_lost or not is_released else Condition()
         ratio = SLOW_SET_RATIO if disk in self.slow_set_disks else 1

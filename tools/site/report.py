@@ -12,6 +12,7 @@ from typing import Any
 
 from experiments import EXPERIMENTS, SITE_DISK_COUNT, Experiment
 from faults import SLOW_SET_RATIO
+from phases import print_phases
 from samples import print_samples
 
 MASTER_COUNT_CLASSES = [(0, 0), (1, 1), (2, 2), (3, 4), (5, 8), (9, 12), (13, 20), (21, 9999)]
@@ -85,6 +86,8 @@ def main() -> None:
     print_goodput(report, experiment, options.disks)
     print_time_per_gb(masters, seconds)
     print_imbalance(masters, seconds)
+    if experiment.duration_seconds is None:
+        seconds = range(print_phases(recordings, experiment, options.disks))
     start = recordings[0]["start_time"]["secs_since_epoch"]
     sample_paths = [path for it in options.directories for path in it.glob("*.jsonl")]
     print_samples(sample_paths, start + seconds.start, start + seconds.stop)

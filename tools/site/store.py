@@ -25,7 +25,7 @@ from experiments import (
 from faults import FaultPlan
 from samples import append_sample
 
-SAMPLE_INTERVAL_S = 10
+SAMPLE_INTERVAL_S = 5
 POLL_INTERVAL_S = 0.25
 # A starved node runs and pauses in turn for these times.
 STARVED_RUN_S, STARVED_PAUSE_S = 0.01, 0.09
@@ -42,7 +42,7 @@ class Node:
         self.start_process()
 
     def empty_disks(self) -> None:
-        for disk in self.config["disks"]:
+        for disk in self.config["disks"] + self.config.get("spares", []):
             path = Path(self.site.config_path.parent, disk)
             path.mkdir(parents=True, exist_ok=True)
             for entry in path.iterdir():
