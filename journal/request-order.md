@@ -64,6 +64,13 @@ The tester proposed to publish only after a packet that follows the overtaking c
 than once a second such a packet never arrives in time, and the Complete would fail as it did in 0.4.0. The window of 3 s remains, and needs a client
 that loses its link to the gateway, gives up and writes through another node within that time.
 
+## An interruption is final
+
+At first, a packet from the client after an interruption made a Complete concurrent again. Since a silence of 3 s ends the series, that mattered for
+a pause of 1 to 3 s, and for gaps in the quorum. Whether the Complete was then applied depended on whether it ran long enough to see the next packet, so
+[a test](failed-tests-0.5.0.md) failed on a busy machine. Behind a proxy that packet proves nothing, so the exception is gone. A Complete that is both interrupted and
+overtaken by a later write of its key now always gets 503, and its retry has a later signature.
+
 ## Costs
 
 - A client whose clock is behind cannot stream onto a key that another client has just written. That was so for boto3, and now is for mc and `rclone rcat`.

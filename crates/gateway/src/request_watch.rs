@@ -75,8 +75,7 @@ struct WatchState {
     listed_keys: Option<Arc<[ObjectKey]>>,
     /// When this node last confirmed its quorum.
     contact_at: ObservationTime,
-    /// The end of the latest interruption.
-    interrupted_until: Option<Instant>,
+    was_interrupted: bool,
 }
 
 impl RequestWatch {
@@ -89,7 +88,7 @@ impl RequestWatch {
             has_stalled_body: false,
             listed_keys: None,
             contact_at: arrival_time,
-            interrupted_until: None,
+            was_interrupted: false,
         };
         Arc::new(Self {
             environment: environment.clone(),
@@ -129,7 +128,7 @@ impl RequestWatch {
         let mut state = self.state.lock();
         if self.is_contact_overdue(&state) {
             mark_rare_branch!("a running request is interrupted");
-            state.interrupted_until = Some(Instant::now());
+            state.was_interrupted = true;
         }
         state.contact_at = ObservationTime::from_instant(&self.environment, time);
     }
@@ -143,9 +142,7 @@ impl DeliverySource for RequestWatch {
     fn get_delivery(&self) -> Delivery {
         let (state, age) = (self.state.lock(), self.arrival.elapsed());
         // After a pause, the request can run before the task that would record the interruption.
-        // A later packet of the series shows that the client has outlasted an interruption.
-        let is_interrupted = self.is_contact_overdue(&state)
-            || state.interrupted_until.is_some_and(|end| end > state.client_seen_at.instant);
+        let is_interrupted = state.was_interrupted || self.is_contact_overdue(&state);
         let is_connected = state.client_seen_at.get_age(&self.environment) <= MAX_CLIENT_SILENCE;
         let is_overdue = age.saturating_sub(state.transfer_time) >= MIN_CLIENT_TIMEOUT;
         let client = if is_interrupted {
@@ -273,6 +270,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn packets_do_not_restart_the_timeout_of_a_client() {
         assert_eq!(observe_client(&[(28, true), (4, false)]).await, ClientState::MayHaveTimedOut);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn packet_after_a_short_pause_does_not_end_the_interruption() {
+        let watch = RequestWatch::new(&Environment::from_system(), Instant::now());
+        sleep(2 * MAX_CONTACT_GAP).await;
+        watch.record_contact(Instant::now());
+        sleep(STEP).await;
+        watch.record_client_packet(Duration::ZERO);
+        assert_eq!(watch.get_delivery().client, ClientState::Unknown);
     }
 
     #[tokio::test(start_paused = true)]
