@@ -6,7 +6,7 @@
 use barrow_types::version::ClusterVersion;
 use barrow_types::{Membership, Retirements};
 
-use crate::files::{MAX_RECORD_FILE_SIZE, read_record_file};
+use crate::files::{MAX_RECORD_FILE_SIZE, read_record_file, remove_if_present};
 use crate::format::{
     LABEL_FILE, Label, LabelFields, TEMPORARY_DIRECTORY, decode_sealed, encode_sealed,
 };
@@ -27,10 +27,11 @@ fn update_label(file_system: &dyn FileSystem, label: &Label) -> DiskResult<()> {
     let contents = encode_sealed(label);
     if read_record_file(file_system, LABEL_FILE)? != contents {
         let temporary_path = format!("{TEMPORARY_DIRECTORY}/{LABEL_FILE}");
-        let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
-        file.write_all_at(&contents, 0)?;
-        file.sync_data()?;
-        file_system.rename_file(&temporary_path, LABEL_FILE)?;
+        file_system
+            .open_file(&temporary_path, OpenMode::Create)
+            .and_then(|file| file.write_all_at(&contents, 0).and_then(|()| file.sync_data()))
+            .and_then(|()| file_system.rename_file(&temporary_path, LABEL_FILE))
+            .inspect_err(|_| _ = remove_if_present(file_system, &temporary_path))?;
     }
     // An equal file may come from an attempt that failed here.
     Ok(file_system.sync_directory("")?)
@@ -74,7 +75,7 @@ impl Disk {
     pub async fn remove_label(&self) -> DiskResult<()> {
         self.run_job(IoClass::Metadata, |disk, file_system| {
             disk.check_token(file_system)?;
-            Ok(crate::files::remove_if_present(file_system, LABEL_FILE)?)
+            Ok(remove_if_present(file_system, LABEL_FILE)?)
         })
         .await?;
         self.close().await;
