@@ -14,6 +14,8 @@ pub const STARTING: &str = "starting";
 pub const REFUSING_WRITES: &str = "refusing writes";
 const RESTORE_DISKS: &str = "Bring back the set's nodes and disks, and erase none of them. If 5 \
                              are permanently lost, see \"Lost set\" in the runbook.";
+const CHECK_LINKS: &str = "Its disks work, so erase none of them. If this lasts, check the network \
+                           between the set's nodes.";
 const REPLACE_DEAD_DISKS: &str = "Bring back the set's nodes and disks, or replace the dead ones. \
                                   Keep the old disks until status is healthy.";
 
@@ -31,8 +33,7 @@ pub fn list_set_problems(cluster: &ClusterStatus) -> Vec<Problem> {
         if let (None, Some(start)) = (&reset, find_start(set, &disks)) {
             return [Some(start), None];
         }
-        let writable_count = disks.into_iter().filter(|disk| is_writable(disk)).count();
-        let problem = reset.or_else(|| find_service_problem(set, writable_count, advice));
+        let problem = reset.or_else(|| find_service_problem(set, &disks, advice));
         [problem, find_data_problem(set)]
     };
     cluster.sets.iter().zip(disks_by_set).flat_map(list_problems).flatten().collect()
@@ -92,18 +93,22 @@ fn is_writable(disk: &DiskStatus) -> bool {
 
 fn find_service_problem(
     set: &SetStatus,
-    writable_count: usize,
+    disks: &[&DiskStatus],
     space_advice: &'static str,
 ) -> Option<Problem> {
+    let writable_count = disks.iter().filter(|disk| is_writable(disk)).count();
+    // The reports of the set and of its disks are taken at different times, and by different nodes.
+    let working_count = disks.iter().filter(|disk| disk.is_working()).count();
+    let outage_advice = if working_count >= READ_QUORUM { CHECK_LINKS } else { RESTORE_DISKS };
     let (live_count, load) = (set.live_disk_count, set.load);
     let fullness = format_fullness(load.free_bytes, load.capacity_bytes);
     let (severity, condition, cause, next_step) = if !set.has_answered {
         let cause = "none of its disks reports, so its objects and uploads are not counted";
-        (Critical, NOT_ANSWERING, cause.to_owned(), RESTORE_DISKS)
+        (Critical, NOT_ANSWERING, cause.to_owned(), outage_advice)
     } else if live_count < READ_QUORUM {
         let cause =
             format!("{live_count} of {SET_SIZE} disks are live, and reads need {READ_QUORUM}");
-        (Critical, NOT_ANSWERING, cause, RESTORE_DISKS)
+        (Critical, NOT_ANSWERING, cause, outage_advice)
     } else if load.is_full && live_count >= WRITE_QUORUM {
         (Critical, REFUSING_WRITES, "two or more of its disks are full".to_owned(), space_advice)
     } else if let count @ ..WRITE_QUORUM = writable_count.min(live_count) {
