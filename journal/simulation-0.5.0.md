@@ -16,7 +16,7 @@ failure: 32 writers were refused by a seed's one permit and queue of one. It now
 | `status_shows_a_holder_that_was_rolled_back_during_the_publication`, and `..._before_its_version_was_replaced` | About 15% of commits for the first | Each needed a state in 60 fixed seeds, which about 3% of seeds reach | They run the same 60 seeds with the same checks, and up to 1,140 more until one has the state |
 | `undecodable_part_of_an_open_upload_is_reported_until_it_is_replaced` | 1 of 16, then 0 of 176 at a later commit | Unknown. The status was degraded, as for seed 540069 below, but 80 of those runs lacked that fix too | None |
 | `concurrent_deletions_of_different_versions_do_not_outdate_each_other` | Reported as 3 of 12 at an earlier commit | Not reproduced in 56 seeds | None |
-| `late_sets_do_not_multiply_the_reads_of_a_bucket` | 1 of 24 | **Open.** It counted 5 reads instead of 3. By reading, it also counts those of the node's workers, which finish the pending change | None. Count only messages without `task.is_worker`, once that cause is confirmed |
+| `late_sets_do_not_multiply_the_reads_of_a_bucket` | 1 of 24 | It counted 5 reads instead of 3. We guessed that it counted the node's workers, but backtraces showed that all 5 were its own, and that one set's read took a second round. Presumably the interruption had left a proposal on some disks | The set-up reads every set once before the count starts, and requires that the change is still pending. The limits are unchanged. 0 of 120 fail |
 
 Nearly the whole suite ran under only 3 other offsets, so a test that fails on under a third of its seeds may remain.
 

@@ -133,14 +133,9 @@ impl Cluster {
         self.processes[index].lock().send_signal(signal);
     }
 
+    /// Returns once the node can neither read a request nor change a file.
     pub fn pause_node(&self, index: usize) {
-        self.send_signal(index, Signal::STOP);
-    }
-
-    /// Returns once a node that [`Self::pause_node`] has signalled can change no more files.
-    pub async fn wait_until_paused(&self, index: usize) -> Result<()> {
-        wait_until("the node is paused", || async { self.processes[index].lock().is_stopped() })
-            .await
+        self.processes[index].lock().pause();
     }
 
     pub fn resume_node(&self, index: usize) {

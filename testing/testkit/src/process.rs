@@ -77,8 +77,17 @@ impl Process {
         })
     }
 
-    /// Returns whether SIGSTOP has taken effect in every thread.
-    pub fn is_stopped(&self) -> Result<bool> {
+    /// Sends SIGSTOP, and blocks until it has taken effect or the process has exited.
+    ///
+    /// The kernel gives the signal to one thread. The others run on until that one gets a CPU.
+    pub fn pause(&self) {
+        self.send_signal(Signal::STOP);
+        while !self.has_exited() && !self.is_stopped().unwrap_or(false) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn is_stopped(&self) -> Result<bool> {
         let mut threads = procfs::process::Process::new(self.pid)?.tasks()?;
         Ok(threads.all(|thread| {
             thread.and_then(|thread| thread.stat()).is_ok_and(|stat| stat.state == 'T')

@@ -66,7 +66,8 @@ async fn wiped_rolled_back_and_failed_disks_get_each_shard_once() -> Result<()> 
     let snapshot = cluster.snapshot_disk(disks[1])?;
     cluster.resume_node(1);
     cluster.set_fault(&disks[2].id, "--error-rate 1").await?;
-    upload_master(&client, 1).await?;
+    // Node 0 is killed below and so loses its hints, which leaves these shards to repair.
+    upload_master(&cluster.create_node_client(0), 1).await?;
     wait_for_status(&cluster, "both masters have 11 holders", |status| {
         status["objects_by_live_holders"][11] == 2
     })

@@ -66,7 +66,7 @@ async fn sample_object(session: &Session, key: &ObjectKey) -> Option<()> {
 
 pub async fn lose_files_before_publication(session: &Arc<Session>, random: &mut Rng) -> Result<()> {
     let get_key = |name| ObjectKey::new(BUCKET, format!("holders/{name}"));
-    let snapshots = take_snapshots(session).await?;
+    let snapshots = take_snapshots(session)?;
 
     let key = get_key("truncated");
     let request = prepare_complete(session, random, &key).await?;
@@ -173,12 +173,9 @@ fn damage_shards(
     Ok(())
 }
 
-async fn take_snapshots(session: &Session) -> Result<Vec<DiskSnapshot>> {
+fn take_snapshots(session: &Session) -> Result<Vec<DiskSnapshot>> {
     let cluster = &session.cluster;
     DAMAGED_NODES.iter().for_each(|&node| cluster.pause_node(node));
-    for node in DAMAGED_NODES {
-        cluster.wait_until_paused(node).await?;
-    }
     let disks = DAMAGED_NODES.iter().flat_map(|&node| &cluster.nodes[node].disks);
     let snapshots = disks.map(|disk| cluster.snapshot_disk(disk)).collect();
     DAMAGED_NODES.iter().for_each(|&node| cluster.resume_node(node));

@@ -170,6 +170,11 @@ fn late_sets_do_not_multiply_the_reads_of_a_bucket() -> Result<()> {
         let world = workload.world;
         let result = interrupt_change(world, "pending", false, world.sets.len()).await;
         assert_eq!(result, Err(StoreError::OutcomeUnknown));
+        // The interruption can leave a proposal on some disks, which costs the next read a round.
+        let name = "pending".to_owned();
+        let reads = world.sets.iter().map(|set| read_record(world, set.id, &name));
+        let records = futures::future::try_join_all(reads).await?;
+        ensure!(records.iter().any(|it| it.get_pending_change().is_some()), "{records:?}");
         for (name, max_read_count) in [("pending", 3), ("absent", 4)] {
             let ids = [RegisterId::for_bucket(name), BucketCopy::get_register_id(name)];
             let (gateway, call_count) = (get_gateway(world), Arc::new(AtomicUsize::new(0)));
