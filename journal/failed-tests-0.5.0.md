@@ -1,0 +1,10 @@
+# Tests that failed once during the work on 0.5.0
+
+Each test that fails has a cause. This file has those outside the [simulation](simulation-0.5.0.md).
+
+| Test | Cause | Change |
+|---|---|---|
+| `change_that_a_paused_gateway_resumes_undoes_no_later_one` | A Complete was published after its gateway's pause of 2 s, over a later write, in about 1 of 4 runs on two busy cores. A keepalive answer after the pause had excused the interruption, if the Complete was slow enough to see one. Our first guess, that `pause_node` returns before the node has stopped, was true but not the cause: the response had a version id, so the request ran after the pause | Product: [nothing excuses an interruption](request-order.md#an-interruption-is-final). The test is unchanged. `pause_node` now waits for every thread too, since three tests copy the disk of a paused node |
+| `wiped_rolled_back_and_failed_disks_get_each_shard_once` | A disk counted 4 written shards instead of 3. Hints count as repair's bytes, and one presumably raced with a rebuild | The test is about rebuilds, so its second master goes through the gateway that it kills later. Its counts are unchanged |
+| `version_whose_flush_fails_is_counted_listed_repaired_and_expired` | The node that has formatted the cluster records the end of that in its labels up to a second later. The disk was full by then, and each failed update left `tmp/label` | Product: a failed update removes its temporary file |
+| `test_set_whose_disks_are_opening_is_not_reported_as_lost` | The reports of a set and of its disks are taken at different times. Status had a set that did not answer yet beside disks that already worked, and pointed to "Lost set" | Product: with 8 working disks, the advice is to check the network |
