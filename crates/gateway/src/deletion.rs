@@ -2,13 +2,14 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, CompletionEpoch, DeleteRequest, Deletion, Effect, IdReuse, Invocation, KeyError,
-    KeyRecord, WriteConditions, WritePolicy,
+    ArchiveView, ChangeSource, CompletionEpoch, DeleteRequest, Deletion, Effect, IdReuse,
+    Invocation, KeyError, KeyRecord, WriteConditions, WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, UploadId, VersionId};
 
 use crate::located_key::CONTENTION_TIMEOUT;
+use crate::policy::run_with_change_source;
 use crate::state::Gateway;
 use crate::versions::ChangeKind;
 
@@ -26,7 +27,8 @@ impl Gateway {
         };
         let result = if request.expected.is_some() {
             let expiry = self.change_version(key, request.version, ChangeKind::Expiry, delete);
-            barrow_set_client::run_as_expiry(Box::pin(expiry)).await?
+            let expiry = run_with_change_source(ChangeSource::Lifecycle, Box::pin(expiry));
+            barrow_set_client::run_as_expiry(expiry).await?
         } else if request.version.is_some() {
             self.change_version(key, request.version, ChangeKind::Deletion, delete).await?
         } else {

@@ -13,6 +13,7 @@ mod buckets;
 mod cluster_records;
 mod completion;
 mod contested_keys;
+mod copies;
 mod created_keys;
 mod deletion;
 mod home;
@@ -50,6 +51,7 @@ pub use outages::OutageDeadlines;
 pub use permits::{
     BodyRequest, BodySource, MIN_REQUEST_TIMEOUT, MIN_START_TIMEOUT, UploadChecksum, WriteError,
 };
+pub use policy::run_with_change_source;
 pub use request_watch::RequestWatch;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, SourceVersion, UploadParts};
 pub use revocations::RevocationError;

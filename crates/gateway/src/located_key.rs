@@ -47,7 +47,7 @@ impl LocatedKey {
     }
 
     /// Returns a value that 9 members have accepted.
-    pub(crate) async fn read_durable_record(&self) -> Result<KeyRecord, StoreError> {
+    pub async fn read_durable_record(&self) -> Result<KeyRecord, StoreError> {
         self.set.read_durable_register(self.register).await
     }
 

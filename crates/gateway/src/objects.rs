@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use barrow_hashing::{Crc64, combine_crc64s};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{Answer, Invocation, KeyError, KeyRecord, PublishedObject, Version};
+use barrow_protocol::records::{
+    Answer, Invocation, KeyError, KeyRecord, PublishedObject, ReplicationStatus,
+};
 use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::{
     Checksum, ChecksumAlgorithm, Manifest, ObjectData, ObjectInfo, ObjectKey, Timestamp, VersionId,
@@ -37,20 +39,30 @@ impl Gateway {
     ) -> Result<OpenObject, StoreError> {
         let (key, mut record) = self.locate_key(key).await?;
         let view = key.set.read_archive(key.register, &mut record, id).await?;
-        let Some(Version { label, object, .. }) = record.find_version(id, &view)? else {
+        let Some(found) = record.find_version(id, &view)? else {
             let is_unique = id.is_some_and(|id| id != VersionId::Null || record.has_history());
             let absence = if is_unique { StoreError::NoSuchVersion } else { StoreError::NoSuchKey };
             return Err(self.explain_absence(&key.name.bucket, absence).await);
         };
-        let version = label.get_version_id();
-        let info = object.ok_or(StoreError::DeleteMarker { version, is_named: id.is_some() })?;
+        let (version, replication_status) =
+            (found.label.get_version_id(), found.find_replication_status());
+        let info =
+            found.object.ok_or(StoreError::DeleteMarker { version, is_named: id.is_some() })?;
         let _lease = matches!(info.data, ObjectData::Sharded { .. })
             .then(|| key.set.hold_deferred_lease(key.get_upload_ref(info.upload_id)));
         let previous_date =
             record.get_previous_date().filter(|_| id.is_none_or(|id| id == VersionId::Null));
         let version = (record.has_history() || id.is_some()).then_some(version);
         let may_share_second = previous_date.is_some() && record.may_share_second(info.modified);
-        Ok(OpenObject { key, info, version, previous_date, may_share_second, _lease })
+        Ok(OpenObject {
+            key,
+            info,
+            version,
+            previous_date,
+            may_share_second,
+            replication_status,
+            _lease,
+        })
     }
 
     /// Returns the object that an attempt of `invocation` has published, if the key remembers one.
@@ -108,6 +120,7 @@ pub struct OpenObject {
     pub previous_date: Option<Timestamp>,
     /// Whether one of those may have a date in the same second as this object.
     pub may_share_second: bool,
+    pub replication_status: Option<ReplicationStatus>,
     _lease: Option<RemoteHandle<()>>,
 }
 

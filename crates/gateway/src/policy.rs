@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketInfo, WritePolicy};
-use barrow_types::{Timestamp, mark_rare_branch};
+use barrow_protocol::records::{BucketInfo, ChangeSource, WritePolicy};
+use barrow_types::{NodeId, Timestamp, mark_rare_branch};
 use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
@@ -13,9 +13,22 @@ use crate::state::Gateway;
 /// A date that needs a longer wait is that of a wrong clock.
 const MAX_DATE_DELAY: Duration = Duration::from_secs(2);
 
+tokio::task_local! {
+    static CHANGE_SOURCE: ChangeSource;
+}
+
+/// Runs `work`, whose changes of keys count as those of `source` for events and replication. Spawned
+/// tasks are exempt.
+pub fn run_with_change_source<F: Future>(
+    source: ChangeSource,
+    work: F,
+) -> impl Future<Output = F::Output> {
+    CHANGE_SOURCE.scope(source, work)
+}
+
 /// A [`WritePolicy`] whose time advances. A swap can wait for other writers, and must not take
 /// their dates for dates in the future.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct PolicyReading {
     policy: WritePolicy,
     read_at: Instant,
@@ -23,18 +36,22 @@ pub(crate) struct PolicyReading {
 
 impl PolicyReading {
     /// Reads the time of the set of `key` while it waits for `bucket`.
-    pub async fn read_policy(
+    async fn read_policy(
+        node: NodeId,
         key: &LocatedKey,
         bucket: impl Future<Output = Result<BucketInfo, StoreError>>,
     ) -> Result<Self, StoreError> {
         let read_clock = async { (key.set.read_time_bounds().await, Instant::now()) };
         let (bucket, (now, read_at)) = futures::join!(bucket, read_clock);
-        Ok(Self { policy: WritePolicy::new(&bucket?, now?), read_at })
+        let mut policy = WritePolicy::new(&bucket?, now?);
+        policy.delivery.node = Some(node);
+        policy.delivery.source = CHANGE_SOURCE.try_get().unwrap_or_default();
+        Ok(Self { policy, read_at })
     }
 
     /// Call this inside the swap.
     pub fn get_policy(&self) -> WritePolicy {
-        WritePolicy { now: self.get_time(Instant::now()), ..self.policy }
+        WritePolicy { now: self.get_time(Instant::now()), ..self.policy.clone() }
     }
 
     /// Returns the time until the second after that of `previous_date`, unless that has begun. An
@@ -61,7 +78,7 @@ impl PolicyReading {
 impl Gateway {
     /// Like [`Self::confirm_bucket`], for a swap that can make the bucket nonempty.
     pub(crate) async fn read_policy(&self, key: &LocatedKey) -> Result<PolicyReading, StoreError> {
-        PolicyReading::read_policy(key, self.confirm_bucket(key)).await
+        PolicyReading::read_policy(self.cluster.node, key, self.confirm_bucket(key)).await
     }
 
     /// Like [`Self::read_policy`], for any other swap. It does not cancel a DeleteBucket.
@@ -69,6 +86,6 @@ impl Gateway {
         &self,
         key: &LocatedKey,
     ) -> Result<PolicyReading, StoreError> {
-        PolicyReading::read_policy(key, self.get_key_bucket(key)).await
+        PolicyReading::read_policy(self.cluster.node, key, self.get_key_bucket(key)).await
     }
 }

@@ -9,8 +9,8 @@ use barrow_hashing::combine_crc64s;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::IsPutRunning;
 use barrow_protocol::records::{
-    CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts, PartListDigest,
-    PublishedObject, UploadKind, WriteConditions,
+    ChangeSource, CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts,
+    PartListDigest, PublishedObject, UploadKind, WriteConditions,
 };
 use barrow_set_client::{Body, Crc64, Retry, VerifiedDigests, report_memory_error};
 use barrow_types::{
@@ -270,8 +270,11 @@ impl Put {
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
                     object.data = receipts.build_object_data(starts)?;
                 }
-                let result =
-                    request.publish_attempt(record, epoch, object, &policy.get_policy(), &view);
+                let mut policy = policy.get_policy();
+                if request.is_copy {
+                    policy.delivery.source = ChangeSource::CopyObject;
+                }
+                let result = request.publish_attempt(record, epoch, object, &policy, &view);
                 // The upload remains after a refusal, and after the answer of another attempt.
                 Ok::<_, StoreError>((result, record.find_upload(id).is_some()))
             };

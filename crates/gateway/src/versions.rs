@@ -6,7 +6,7 @@ use std::time::Duration;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, SignedRequest, Version,
-    VersionRecord, WritePolicy,
+    VersionLabel, VersionRecord, WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, VersionId};
@@ -110,23 +110,37 @@ impl Gateway {
         owner: &LocatedKey,
         record: &KeyRecord,
     ) -> Result<Vec<Version>, StoreError> {
-        let held = record.get_updates().iter().map(|update| update.label);
-        let mut labels = Vec::from_iter(held.chain(record.get_current_label().copied()));
-        let held_sequences = Vec::from_iter(labels.iter().map(|label| label.sequence));
-        let mut end = (record.get_eviction_count() > 0).then_some(u64::MAX);
-        while let Some(sequence) = end {
-            let held = held_sequences.clone();
-            let page =
-                self.scan_versions(&owner.set, &owner.name, sequence, held, PAGE_LENGTH).await?;
-            end = page.get(PAGE_LENGTH - 1).map(|version| version.label.sequence);
-            labels.extend(page.iter().map(|version| version.label));
-        }
+        let labels = self.list_version_labels(owner, record, 0).await?;
         let mut versions = Vec::new();
         for id in BTreeSet::from_iter(labels.iter().map(|label| label.upload)) {
             let upload = owner.get_upload_ref(id);
             versions.extend(owner.set.read_upload_version(record, upload).await?);
         }
         Ok(versions)
+    }
+
+    /// Returns the labels from `first_sequence` on, oldest first. Some may be of deleted versions.
+    pub async fn list_version_labels(
+        &self,
+        owner: &LocatedKey,
+        record: &KeyRecord,
+        first_sequence: u64,
+    ) -> Result<Vec<VersionLabel>, StoreError> {
+        let held = record.get_updates().iter().map(|update| update.label);
+        let mut labels = Vec::from_iter(held.chain(record.get_current_label().copied()));
+        let held_sequences = Vec::from_iter(labels.iter().map(|label| label.sequence));
+        let mut end = (record.get_eviction_count() > 0).then_some(u64::MAX);
+        while let Some(sequence) = end.filter(|&sequence| sequence > first_sequence) {
+            let held = held_sequences.clone();
+            let page =
+                self.scan_versions(&owner.set, &owner.name, sequence, held, PAGE_LENGTH).await?;
+            end = page.get(PAGE_LENGTH - 1).map(|version| version.label.sequence);
+            labels.extend(page.iter().map(|version| version.label));
+        }
+        labels.retain(|label| label.sequence >= first_sequence);
+        labels.sort_by_key(|label| (label.sequence, label.upload));
+        labels.dedup();
+        Ok(labels)
     }
 
     /// Returns the value of [`ArchiveView::newest`], or `None` if that version has just been deleted.

@@ -72,7 +72,7 @@ pub enum StoreError {
     Locked,
     #[error("the bucket does not have object lock")]
     ObjectLockDisabled,
-    #[error("a bucket with object lock must have versioning enabled")]
+    #[error("a bucket with object lock or replication rules must have versioning enabled")]
     ObjectLockNeedsVersioning,
     #[error(
         "concurrent requests interfered with {operation} in all {attempt_count} attempts, for \

@@ -9,7 +9,8 @@ use barrow_types::encoding::decode_value;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{
-    ALL_OBJECTS_SCOPE, ObjectSummary, QUOTA_SCOPE, decode_summary, find_overridden_key,
+    ALL_OBJECTS_SCOPE, EXISTING_RULES_SCOPE, OUTBOX_SCOPE, ObjectSummary, QUOTA_SCOPE,
+    QueueSummary, TargetName, decode_summary, find_overridden_key,
 };
 
 /// By bucket name. A bucket without objects, parts and a quota is absent.
@@ -53,10 +54,18 @@ pub struct ObjectTotals {
 
 /// Groups the objects by bucket, and by whether they are current: a group is the start of their index
 /// keys, up to the `/` or `?`. Unflushed updates do not count, and an unknown format adds no bytes.
-/// A quota is a group by itself, so that a report finds it without a scan.
+/// A quota is a group by itself, so that a report finds it without a scan. So are the queues of one
+/// webhook or remote, and the digest of a bucket's rules for existing versions.
 pub fn classify_entry(IndexEntry { key, summary }: &IndexEntry) -> Option<(&[u8], u64)> {
-    if key.starts_with(QUOTA_SCOPE.as_bytes()) {
-        return Some((key, decode_value("quota index entry", summary).ok()?));
+    if [QUOTA_SCOPE, EXISTING_RULES_SCOPE].iter().any(|scope| key.starts_with(scope.as_bytes())) {
+        return Some((key, decode_value("bucket index entry", summary).ok()?));
+    }
+    if key.starts_with(OUTBOX_SCOPE.as_bytes()) {
+        let group = &key[..=key.iter().position(|&byte| byte == b'/')?];
+        return Some((
+            group,
+            decode_summary(summary).map_or(0, |summary: QueueSummary| summary.size),
+        ));
     }
     if !key.starts_with(ALL_OBJECTS_SCOPE.as_bytes()) || find_overridden_key(key).is_some() {
         return None;
@@ -74,6 +83,9 @@ pub fn compute_bucket_usages(totals: IndexTotals) -> BucketUsages {
             buckets.entry(bucket).or_default().quota_bytes = Some(size);
             continue;
         }
+        if !group.starts_with(ALL_OBJECTS_SCOPE.as_bytes()) {
+            continue;
+        }
         let is_current = group.pop() == Some(b'/');
         let bucket = String::from_utf8_lossy(&group[ALL_OBJECTS_SCOPE.len()..]);
         let usage = buckets.entry(bucket.into_owned()).or_default();
@@ -81,6 +93,20 @@ pub fn compute_bucket_usages(totals: IndexTotals) -> BucketUsages {
         *totals = ObjectTotals { object_count: entry_count, bytes: size };
     }
     buckets
+}
+
+/// Returns each target that has queues, with their count and the sum of [`QueueSummary::size`].
+pub fn list_queue_totals(totals: &IndexTotals) -> Vec<(TargetName, GroupTotals)> {
+    totals.iter().filter_map(|(group, &it)| Some((TargetName::from_scope(group)?, it))).collect()
+}
+
+/// Returns each bucket whose replication rules apply to existing versions, with their digest.
+pub fn list_existing_rules(totals: &IndexTotals) -> Vec<(String, u64)> {
+    let decode_group = |(group, totals): (&Vec<u8>, &GroupTotals)| {
+        let bucket = str::from_utf8(group).ok()?.strip_prefix(EXISTING_RULES_SCOPE)?;
+        Some((bucket.to_owned(), totals.size))
+    };
+    totals.iter().filter_map(decode_group).collect()
 }
 
 impl ObjectTotals {

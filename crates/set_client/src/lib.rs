@@ -51,6 +51,7 @@ pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use rebuild::decoded_body::DecodedBody;
 pub use rebuild::salvage::{PartSalvage, RangeReader, ShardSource};
 pub use register::space::{WriteKind, run_as_expiry};
+pub use resources::new_queues::NewQueue;
 pub use resources::proposer_locks::run_as_deferrable;
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};

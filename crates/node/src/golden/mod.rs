@@ -22,7 +22,7 @@ use barrow_protocol::records::{
     CLOCK_REGISTER, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields,
     KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MOVES_REGISTER, MemberRecord,
     MoveRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
-    RevocationRecordV1, VersionRecord, encode_record,
+    RevocationRecordV1, VersionFields, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
@@ -169,6 +169,7 @@ fn formats_match_the_golden_file() {
     digests.add_optional_fields::<LabelFields>("disk label");
     digests.add_optional_fields::<ManifestFields>("manifest");
     digests.add_optional_fields::<PartFields>("part");
+    digests.add_optional_fields::<VersionFields>("version record");
 
     digests.add_register_id("access key", |id: &String| AccessKeyRecord::get_register_id(id));
     digests.add_register_id("bucket", |name: &String| RegisterId::for_bucket(name));

@@ -109,7 +109,8 @@ fn adds_delete_marker(previous: &KeyRecord, record: &KeyRecord) -> bool {
 }
 
 /// Returns whether `payload` is needed to delete a version or to revoke an access key. A key's record
-/// grows by the inline object or attributes of a version that becomes current or loses its legal hold.
+/// grows by the inline object or attributes of a version that becomes current or loses its legal hold,
+/// and by the event of a deletion.
 pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payload) -> bool {
     // A set has one of each, and no client can make it grow without a bound.
     if [EXPIRY_REGISTER, CLOCK_REGISTER, REVOCATIONS_REGISTER].contains(&id) {
@@ -120,6 +121,12 @@ pub fn is_needed_for_deletion(id: RegisterId, previous: &Payload, payload: &Payl
         record.get_bucket().is_some_and(|bucket| RegisterId::for_bucket(&bucket.name) == id)
     };
     if decode_record(previous).is_ok_and(is_bucket) {
+        return true;
+    }
+    if let (Ok(old), Ok(new)) = (decode_record(previous), decode_record::<KeyRecord>(payload))
+        && RegisterId::for_key(new.get_key()) == id
+        && new.has_deletion_event_since(&old)
+    {
         return true;
     }
     let decode_key_record = |payload| {

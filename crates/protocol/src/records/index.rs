@@ -10,6 +10,8 @@
 //! | `s` bucket | None. A request has changed or deleted the bucket, or tried to |
 //! | `o` bucket `/` key | [`ObjectSummary`] |
 //! | `u` bucket `/` key | One [`IndexedUpload`] for each upload of the key |
+//! | `x` and [more](super::IndexedQueue) | [`QueueSummary`](super::QueueSummary) of one queue in a key's outbox |
+//! | `y` bucket | A digest of the replication rules that apply to existing versions |
 //!
 //! Disks may still have keys that start with `d` or `e`, which releases up to 0.4.0 wrote.
 
@@ -22,6 +24,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::bucket::{BucketCopy, BucketGeneration, BucketInfo, BucketRecord};
+use super::delivery::create_existing_rules_entry;
 use super::demand::SpaceDemand;
 use super::invariants::Invariants;
 use super::key::{CompletionEpoch, KeyRecord, Upload};
@@ -99,6 +102,7 @@ impl RegisterRecord for KeyRecord {
             entries.push(create_entry(format_upload_scope(bucket) + key, &uploads));
         }
         entries.extend(self.list_update_entries());
+        entries.extend(self.list_indexed_queues().map(|queue| queue.to_entry()));
         entries
     }
 
@@ -137,6 +141,7 @@ fn list_bucket_entries(scope: &str, record: &BucketRecord) -> Vec<IndexEntry> {
     });
     entries
         .chain(quota)
+        .chain(record.get_bucket().and_then(create_existing_rules_entry))
         .chain(changed_key.map(|key| IndexEntry { key: key.into(), summary: Bytes::new() }))
         .collect()
 }

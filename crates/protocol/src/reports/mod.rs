@@ -3,6 +3,7 @@
 //! The statuses of nodes and sets travel as a [`JsonReport`]. A new field must therefore be an
 //! `Option`, or be covered by `#[serde(default)]`, and needs nothing else.
 
+mod delivery;
 mod json;
 mod moves;
 mod objects;
@@ -15,6 +16,7 @@ pub use barrow_runtime::WorkerStatus;
 use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};
 
+pub use self::delivery::*;
 pub use self::json::*;
 pub use self::moves::*;
 pub use self::objects::*;
@@ -133,6 +135,7 @@ pub struct NodeStatus {
     pub uncounted_seconds: Option<i64>,
     /// The sections that differed at the last reload, and that only a restart applies.
     pub pending_restart_sections: Vec<String>,
+    pub delivery_failures: Vec<DeliveryFailure>,
     /// The background work that belongs to no disk.
     pub workers: Vec<WorkerStatus>,
 }
@@ -317,6 +320,7 @@ pub struct SetStatus {
     pub uploads: UploadStatus,
     pub load: LoadStatus,
     pub buckets: BucketUsages,
+    pub delivery_backlogs: Vec<DeliveryBacklog>,
 }
 
 /// What placement sees of a set. Sizes and rates count the bytes of objects, not of shards.

@@ -311,7 +311,7 @@ impl Model for Protocol {
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
         let enabled = create_policy(0, VersioningStatus::Enabled, INITIAL_TIME);
-        for policy in [WritePolicy::default(), enabled, enabled] {
+        for policy in [WritePolicy::default(), enabled.clone(), enabled] {
             state.put_object(&policy);
         }
         for update in state.key.get_updates().to_vec() {

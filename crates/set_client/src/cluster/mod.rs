@@ -33,6 +33,7 @@ use crate::nodes::NodeClient;
 use crate::peer_clocks::PeerClocks;
 use crate::resources::Resources;
 use crate::resources::emptied_keys::EmptiedKeys;
+use crate::resources::new_queues::NewQueue;
 
 pub struct ClusterOptions {
     pub node: NodeId,
@@ -207,6 +208,11 @@ impl Cluster {
         while self.resources.hints.has_deliverable_hints() {
             tokio::time::sleep(barrow_protocol::messages::HINT_OFFER_INTERVAL).await;
         }
+    }
+
+    /// Returns the next outbox queue that a swap of this node has created.
+    pub async fn pop_new_queue(&self) -> NewQueue {
+        self.resources.new_queues.pop_queue().await
     }
 
     pub fn get_emptied_keys(&self) -> &EmptiedKeys {

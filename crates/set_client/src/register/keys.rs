@@ -7,11 +7,12 @@ use barrow_protocol::records::{FileOwners, KeyError, KeyRecord, ManifestReceipts
 use barrow_types::{MemberSet, ObjectKey, RegisterId, UploadRef};
 
 use crate::client::SetClient;
+use crate::resources::new_queues::NewQueue;
 
 impl SetClient {
     /// Commits `change`, and then tells the members which files it has made garbage. It does not
     /// wait for them, because the sweep makes up for lost messages. It also flushes the
-    /// versions that it has changed.
+    /// versions that it has changed, and starts the delivery of the outbox queues that it has created.
     pub async fn change_key_record<T: Send>(
         &self,
         register: RegisterId,
@@ -34,7 +35,16 @@ impl SetClient {
             }
             let owners = FileOwners::from_record(record);
             let was_empty = record.is_empty();
+            let old_targets = Vec::from_iter(record.list_queues().map(|queue| queue.get_target()));
             let result = change(record, starts);
+            let new_queues =
+                record.list_queues().filter(|it| !old_targets.contains(&it.get_target()));
+            let new_queues = new_queues.filter(|queue| queue.find_node().is_some());
+            let new_queues = Vec::from_iter(new_queues.map(|queue| NewQueue {
+                set: self.id,
+                key: record.get_key().clone(),
+                queue,
+            }));
             let emptied_key = find_returnable_key(record).filter(|_| !was_empty);
             let updates = owners.list_updates(record);
             let flush = (!updates.is_empty()).then(|| (record.get_key().clone(), updates.to_vec()));
@@ -46,11 +56,12 @@ impl SetClient {
                     .iter()
                     .any(|it| it.get_settings().is_some()),
             };
-            Ok((result, release, flush, emptied_key))
+            Ok((result, release, flush, emptied_key, new_queues))
         };
-        let (result, release, flush, emptied_key) = self
+        let (result, release, flush, emptied_key, new_queues) = self
             .change_register_with_fence(register, fence.cloned(), change_and_list_releases)
             .await?;
+        new_queues.into_iter().for_each(|queue| self.resources.new_queues.push_queue(queue));
         if let Some(key) = emptied_key {
             self.resources.emptied_keys.push_key(key);
         }

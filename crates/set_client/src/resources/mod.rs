@@ -2,6 +2,7 @@
 
 pub(crate) mod emptied_keys;
 pub(crate) mod manifest_cache;
+pub(crate) mod new_queues;
 pub(crate) mod part_tasks;
 pub(crate) mod proposer_locks;
 pub(crate) mod read_budget;
@@ -18,6 +19,7 @@ use tokio::sync::{SetOnce, watch};
 
 use self::emptied_keys::EmptiedKeys;
 use self::manifest_cache::ManifestCache;
+use self::new_queues::NewQueues;
 use self::part_tasks::PartTasks;
 use self::proposer_locks::ProposerLocks;
 use self::read_budget::ReadBudget;
@@ -41,6 +43,7 @@ pub struct Resources {
     /// The node that has last refused an address.
     pub(crate) address_refusals: watch::Sender<NodeId>,
     pub emptied_keys: EmptiedKeys,
+    pub new_queues: NewQueues,
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
     pub contended_registers: ContendedRegisters,
@@ -72,6 +75,7 @@ impl Resources {
             pending_sets: Mutex::default(),
             address_refusals: watch::Sender::new(NodeId(0)),
             emptied_keys: EmptiedKeys::default(),
+            new_queues: NewQueues::default(),
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
             contended_registers: ContendedRegisters::default(),

@@ -17,11 +17,11 @@ impl Versioned for BucketCopy {
     const FORMAT_VERSION: u8 = 2;
 
     fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
-        Some(&self.0.optional)
+        Some(&self.0)
     }
 
     fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
-        Some(&mut self.0.optional)
+        Some(&mut self.0)
     }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -2,6 +2,7 @@
 
 mod copy;
 mod cors;
+mod fields;
 mod lifecycle;
 mod settings;
 mod signing_order;
@@ -20,13 +21,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::copy::BucketCopy;
 pub use self::cors::CorsRule;
+pub use self::fields::BucketFields;
 pub use self::lifecycle::*;
 pub use self::settings::*;
 pub use self::signing_order::BucketSignature;
 pub use self::v2::{BucketCopy as BucketCopyV1, BucketRecord as BucketRecordV2};
 pub use self::versioning::*;
 use super::invocations::{Invocation, InvocationLog, StoredInvocation};
-use super::order::SigningOrder;
 use crate::error::StoreError;
 
 /// Distinguishes a bucket from earlier buckets of the same name.
@@ -64,6 +65,7 @@ struct PendingChange {
 /// Why a bucket refuses a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum BucketError {
+    /// Replication needs it too. The name is part of a released format.
     ObjectLockNeedsVersioning,
     NoSuchBucket,
     NotEmpty,
@@ -117,27 +119,16 @@ pub struct BucketRecord {
     optional: BucketFields,
 }
 
-barrow_types::optional_fields! {
-    /// The fields that the bucket record has gained since its last format version.
-    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
-    pub struct BucketFields {
-        /// It outlives the bucket. `None` until the first ordered change in cluster version 5.
-        20 => signing_order: Option<SigningOrder>,
-        /// It ends with its bucket.
-        60 => quota_bytes: Option<u64>,
-    }
-}
-
 impl Versioned for BucketRecord {
     const FORMAT_NAME: &str = "bucket record";
     const FORMAT_VERSION: u8 = 3;
 
     fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
-        Some(&self.optional)
+        Some(self)
     }
 
     fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
-        Some(&mut self.optional)
+        Some(self)
     }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -1,12 +1,15 @@
 //! What a bucket's owner can configure.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::BucketError;
 use super::cors::CorsRule;
 use super::lifecycle::LifecycleRule;
 use super::versioning::{DefaultRetention, ObjectLockSettings, Versioning, VersioningStatus};
+use crate::records::delivery::{DeliveryRules, NotificationRule, ReplicationRule};
 
 /// `Default` describes a new bucket, and every bucket of release 0.1.0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,9 +22,34 @@ pub struct BucketSettings {
     pub tags: BTreeMap<String, String>,
     pub public_access_block: Option<PublicAccessBlock>,
     pub object_ownership: Option<ObjectOwnership>,
+    /// `None` without any rule. The bucket's record stores this in an optional field.
+    #[serde(skip)]
+    pub delivery: Option<Arc<DeliveryRules>>,
 }
 
 impl BucketSettings {
+    pub fn list_notification_rules(&self) -> &[NotificationRule] {
+        self.delivery.as_ref().map_or(&[], |rules| &rules.notifications)
+    }
+
+    pub fn list_replication_rules(&self) -> &[ReplicationRule] {
+        self.delivery.as_ref().map_or(&[], |rules| &rules.replication)
+    }
+
+    /// Rules need a cluster that has `Feature::DELIVERY`, and replication also needs versioning.
+    pub fn change_delivery_rules(
+        &mut self,
+        change: impl FnOnce(&mut DeliveryRules),
+    ) -> Result<(), BucketError> {
+        let mut rules = self.delivery.as_deref().cloned().unwrap_or_default();
+        change(&mut rules);
+        if !rules.replication.is_empty() && self.versioning.status != VersioningStatus::Enabled {
+            return Err(BucketError::ObjectLockNeedsVersioning);
+        }
+        self.delivery = (rules != DeliveryRules::default()).then(|| Arc::new(rules));
+        Ok(())
+    }
+
     /// Takes each value from `pending` that destroys less data than the current one. Settings that
     /// destroy none stay as they are.
     pub(super) fn adopt_safer_values(&mut self, pending: &Self) {

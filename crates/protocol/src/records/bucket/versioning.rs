@@ -62,9 +62,10 @@ pub struct ObjectLockSettings {
 }
 
 impl BucketSettings {
-    /// Enables or suspends versioning. A bucket with object lock cannot suspend it.
+    /// Enables or suspends versioning. A bucket with object lock or replication cannot suspend it.
     pub fn set_versioning(&mut self, is_enabled: bool) -> Result<(), BucketError> {
-        if !is_enabled && self.object_lock.is_some() {
+        if !is_enabled && (self.object_lock.is_some() || !self.list_replication_rules().is_empty())
+        {
             return Err(BucketError::ObjectLockNeedsVersioning);
         }
         let status =

@@ -7,6 +7,7 @@ use super::history::ArchiveView;
 use super::{CompletionEpoch, KeyError, KeyRecord};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
+use crate::records::delivery::{ChangeSource, EventKind};
 use crate::records::version::{Version, VersionLabel, VersioningState, WritePolicy};
 
 /// The default value is a plain DeleteObject.
@@ -103,15 +104,20 @@ impl KeyRecord {
             self.check_null_version(&request.conditions, policy)?;
             return self.add_delete_marker(policy, confirmed);
         }
-        let Some(Version { label, replaced, object }) = target else {
+        let Some(version) = target else {
             return Ok(Deletion { version: request.version, is_delete_marker: false });
         };
+        let Version { label, replaced, ref object, .. } = version;
         let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
         policy.check_lock(|time| lock.permits_deletion(time, request.bypasses_governance))?;
         match &mut self.history {
             Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
             _ => self.remove_current(label, view)?,
         }
+        let is_expiry = policy.delivery.source == ChangeSource::Lifecycle;
+        let kind = if is_expiry { EventKind::Expiration } else { EventKind::Delete };
+        self.add_event(kind, &version, policy);
+        self.dequeue_version(&version);
         Ok(Deletion { version: request.version, is_delete_marker: object.is_none() })
     }
 
@@ -140,6 +146,7 @@ impl KeyRecord {
             || self.get_lock_change_count() != expected.lock_change_count
             || self.get_expiry_fence_count() != expected.fence_count
             || policy.state != expected.versioning
+            || target.is_some_and(|version| self.awaits_replication(version, policy))
         {
             return Err(KeyError::PreconditionFailed);
         }
@@ -165,7 +172,13 @@ impl KeyRecord {
         self.last_upload_number += 1;
         // The nonce keeps the id from repeating after the reset of a set.
         let upload = UploadId { number: self.last_upload_number, nonce: policy.now.0 };
+        let is_first_version = self.current.is_none();
         let label = self.add_version(upload, None, policy);
+        let kind = match policy.delivery.source {
+            ChangeSource::Lifecycle => EventKind::ExpirationDeleteMarkerCreated,
+            _ => EventKind::DeleteMarkerCreated,
+        };
+        self.announce_current_version(kind, is_first_version, policy);
         Ok(Deletion { version: Some(label.get_version_id()), is_delete_marker: true })
     }
 
@@ -189,8 +202,7 @@ impl KeyRecord {
             }
             None => history.clear_noncurrent(),
         }
-        self.current = previous.as_ref().map(|version| version.label);
-        self.object = previous.and_then(|version| version.object);
+        self.set_current(previous);
         Ok(())
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use barrow_types::{Limit, ObjectInfo, Timestamp, UploadId, mark_rare_branch};
+use barrow_types::{Limit, Timestamp, UploadId, mark_rare_branch};
 use serde::{Deserialize, Serialize};
 
 use super::KeyError;
@@ -84,9 +84,8 @@ impl History {
     }
 
     /// A change through this reference gets no revision, so a concurrent flush can lose it.
-    pub fn find_object_mut(&mut self, upload: UploadId) -> Option<&mut ObjectInfo> {
-        let update = self.updates.iter_mut().find(|update| update.label.upload == upload)?;
-        update.version.as_mut()?.object.as_mut()
+    pub fn find_version_mut(&mut self, upload: UploadId) -> Option<&mut Version> {
+        self.updates.iter_mut().find(|update| update.label.upload == upload)?.version.as_mut()
     }
 
     pub fn add_update(&mut self, label: VersionLabel, version: Option<Version>) {

@@ -98,8 +98,9 @@ impl KeyRecord {
             history.last_sequence = history.last_sequence.max(label.sequence);
             history.advance_counters(target.now);
         }
+        self.queue_imported_version(&mut version, target.now);
         match (self.current, &mut self.history) {
-            (None, _) => (self.current, self.object) = (Some(label), version.object),
+            (None, _) => self.set_current(Some(version)),
             (Some(_), Some(history)) => {
                 let replaced = version.replaced.unwrap_or(target.now);
                 history.add_noncurrent(version, replaced);

@@ -4,6 +4,7 @@
 use barrow_types::{ObjectData, ObjectInfo, Timestamp, WRITE_QUORUM};
 
 use super::{KeyRecord, Ownership, Upload, UploadState};
+use crate::records::delivery::EventQueue;
 use crate::records::invariants::{Invariants, check_object_change, require_invariant};
 use crate::records::version::VersionLabel;
 
@@ -22,6 +23,7 @@ impl KeyRecord {
         self.check_uploads(previous)?;
         self.check_counters(previous)?;
         self.check_current_version(previous)?;
+        self.check_outbox(previous)?;
         // A contested record is only a copy, so even its locked versions can be dropped.
         let is_abandoned = matches!(self.get_ownership(), Ownership::Released(_))
             && self.restoration_count > previous.restoration_count;
@@ -74,6 +76,33 @@ impl KeyRecord {
             get_state(self) >= get_state(previous),
             "the bucket generation and versioning state only rise",
         )
+    }
+
+    fn check_outbox(&self, previous: &Self) -> Invariants {
+        let last_number = self.optional.last_outbox_number;
+        let is_ordered = |queue: &EventQueue| {
+            let sequencers = queue.events.iter().map(|event| event.sequencer);
+            sequencers.chain([last_number + 1]).is_sorted_by(|a, b| a < b)
+        };
+        require_invariant(
+            last_number >= previous.optional.last_outbox_number
+                && self.optional.event_queues.values().all(is_ordered),
+            "the sequencers of events only rise",
+        )?;
+        let updated = self.get_updates().iter().filter_map(|update| update.version.as_ref());
+        let noncurrent =
+            updated.filter(|it| it.replaced.is_some()).map(|it| (it.label, &it.copies));
+        let current = self.current.map(|label| (label, &self.optional.current_copies));
+        noncurrent.chain(current).try_for_each(|(label, copies)| {
+            let is_queued = |destination| {
+                self.find_copy_queue(destination)
+                    .is_some_and(|it| it.first_sequence <= label.sequence)
+            };
+            require_invariant(
+                copies.iter().all(|(it, state)| state.pending.is_none() || is_queued(it)),
+                "a pending version is in the queue of its destination",
+            )
+        })
     }
 
     fn check_current_version(&self, previous: &Self) -> Invariants {

@@ -12,12 +12,15 @@
 mod answers;
 mod change_log;
 mod completions;
+mod copies;
 mod dates;
 mod deletion;
 mod extension;
+mod fields;
 mod history;
 mod import;
 mod invariants;
+mod outbox;
 mod ownership;
 mod signing_order;
 mod unflushed;
@@ -40,11 +43,14 @@ use serde::{Deserialize, Serialize};
 use self::change_log::ChangeLog;
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
+pub use self::copies::{CopyOutcome, CopyResult};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
+pub use self::fields::KeyFields;
 pub use self::history::ArchiveView;
 use self::history::History;
 pub use self::import::{ImportTarget, RetiredVersion};
+pub use self::outbox::OutboxQueue;
 use self::ownership::Placement;
 pub use self::ownership::{Forward, Generation, Handover, Ownership, Release, Transfer};
 use self::unflushed::CommitTime;
@@ -157,22 +163,16 @@ pub struct KeyRecord {
     optional: KeyFields,
 }
 
-barrow_types::optional_fields! {
-    /// The fields that the key record has gained since its last format version.
-    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
-    pub struct KeyFields {}
-}
-
 impl Versioned for KeyRecord {
     const FORMAT_NAME: &str = "key record";
     const FORMAT_VERSION: u8 = 4;
 
     fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
-        Some(&self.optional)
+        Some(self)
     }
 
     fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
-        Some(&mut self.optional)
+        Some(self)
     }
 
     fn decode_previous(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -190,9 +190,10 @@ impl KeyRecord {
         &self.key
     }
 
-    /// Returns whether the record refers to no data, so that the key may change its owner.
+    /// Returns whether the record has no data and nothing to deliver, so that the key may change its
+    /// owner.
     pub fn is_empty(&self) -> bool {
-        !self.has_versions() && self.uploads.is_empty()
+        !self.has_versions() && self.uploads.is_empty() && self.is_outbox_empty()
     }
 
     pub fn get_object(&self) -> Option<&ObjectInfo> {
@@ -374,7 +375,8 @@ impl KeyRecord {
         update: impl FnOnce(&mut Holders),
     ) -> Result<(), KeyError> {
         let current = self.object.as_mut().filter(|object| object.upload_id == id);
-        let object = current.or_else(|| self.history.as_mut()?.find_object_mut(id));
+        let object =
+            current.or_else(|| self.history.as_mut()?.find_version_mut(id)?.object.as_mut());
         update(find_holders(object, hash)?);
         Ok(())
     }

@@ -71,6 +71,7 @@ struct TransferredState {
     removed_modified: Option<Timestamp>,
     signing_order: SigningOrder,
     current_answer_count: Option<usize>,
+    last_outbox_number: u64,
 }
 
 impl TransferredState {
@@ -80,6 +81,7 @@ impl TransferredState {
             removed_modified: record.removed_modified,
             signing_order: record.extension.signing_order.clone(),
             current_answer_count: record.extension.current_answer_count,
+            last_outbox_number: record.optional.last_outbox_number,
         }
     }
 
@@ -88,6 +90,8 @@ impl TransferredState {
         record.removed_modified = self.removed_modified;
         record.extension.signing_order.clone_from(&self.signing_order);
         record.extension.current_answer_count = self.current_answer_count;
+        let last_number = &mut record.optional.last_outbox_number;
+        *last_number = self.last_outbox_number.max(*last_number);
     }
 }
 
@@ -234,6 +238,7 @@ impl KeyRecord {
         self.restoration_count += 1;
         self.take_current();
         self.uploads.clear();
+        self.clear_outbox();
         while let Some(update) = self.get_updates().first() {
             self.evict_update(update.revision);
         }

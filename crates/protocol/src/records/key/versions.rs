@@ -9,6 +9,7 @@ use super::history::{ArchiveView, History};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
+use crate::records::delivery::{ChangeSource, EventKind};
 use crate::records::version::{
     HistorySummary, Version, VersionLabel, VersionSummary, VersionUpdate, WritePolicy,
 };
@@ -19,6 +20,17 @@ pub enum AttributeChange {
     Tags(BTreeMap<String, String>),
     Retention { retention: Option<Retention>, bypasses_governance: bool },
     LegalHold(bool),
+}
+
+impl AttributeChange {
+    fn find_event_kind(&self) -> Option<EventKind> {
+        match self {
+            Self::Tags(tags) if tags.is_empty() => Some(EventKind::TaggingDelete),
+            Self::Tags(_) => Some(EventKind::TaggingPut),
+            Self::Retention { .. } => Some(EventKind::RetentionPut),
+            Self::LegalHold(_) => None,
+        }
+    }
 }
 
 impl KeyRecord {
@@ -96,8 +108,9 @@ impl KeyRecord {
     ) -> Result<Option<Version>, KeyError> {
         let Some((sequence, upload)) = self.resolve_version_id(id) else { return Ok(None) };
         match (self.current, &self.history) {
-            (Some(label), _) if label.upload == upload => Ok((label.sequence == sequence)
-                .then(|| Version { label, replaced: None, object: self.object.clone() })),
+            (Some(label), _) if label.upload == upload => {
+                Ok(self.copy_current().filter(|_| label.sequence == sequence))
+            }
             (_, Some(history)) => history.find_noncurrent(sequence, upload, view),
             (_, None) => Ok(None),
         }
@@ -131,17 +144,21 @@ impl KeyRecord {
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
         let is_lock_changed = !matches!(change, AttributeChange::Tags(_));
+        if let Some(kind) = change.find_event_kind() {
+            self.add_event(kind, &version, policy);
+        }
+        self.queue_changed_version(&mut version, policy);
         self.store_changed_version(version, is_lock_changed);
         Ok(label)
     }
 
-    fn store_changed_version(&mut self, version: Version, is_lock_changed: bool) {
+    pub(super) fn store_changed_version(&mut self, version: Version, is_lock_changed: bool) {
         match &mut self.history {
             Some(history) if version.replaced.is_some() => {
                 history.lock_change_count += u64::from(is_lock_changed);
                 history.add_update(version.label, Some(version));
             }
-            _ => self.object = version.object,
+            _ => self.set_current(Some(version)),
         }
     }
 
@@ -171,8 +188,15 @@ impl KeyRecord {
             return Err(KeyError::ObjectLockDisabled);
         }
         lock.retention = lock.retention.or(policy.default_retention);
+        let kind = match (object.etag.part_count, policy.delivery.source) {
+            (Some(_), _) => EventKind::CompleteMultipartUpload,
+            (None, ChangeSource::CopyObject) => EventKind::Copy,
+            (None, _) => EventKind::Put,
+        };
+        let is_first_version = self.current.is_none();
         object.modified = self.add_version(object.upload_id, Some(initiated), policy).modified;
         self.object = Some(object);
+        self.announce_current_version(kind, is_first_version, policy);
         Ok(())
     }
 
@@ -211,7 +235,27 @@ impl KeyRecord {
     }
 
     pub(super) fn take_current(&mut self) -> Option<Version> {
-        Some(Version { label: self.current.take()?, replaced: None, object: self.object.take() })
+        let (label, object) = (self.current.take()?, self.object.take());
+        let copies = std::mem::take(&mut self.optional.current_copies);
+        Some(Version { label, replaced: None, object, copies })
+    }
+
+    pub(super) fn copy_current(&self) -> Option<Version> {
+        let (label, object) = (self.current?, self.object.clone());
+        Some(Version {
+            label,
+            replaced: None,
+            object,
+            copies: self.optional.current_copies.clone(),
+        })
+    }
+
+    pub(super) fn set_current(&mut self, version: Option<Version>) {
+        self.take_current();
+        if let Some(Version { label, object, copies, .. }) = version {
+            (self.current, self.object, self.optional.current_copies) =
+                (Some(label), object, copies);
+        }
     }
 
     /// Fails if a new version would remove a noncurrent null version that `conditions` protect.

@@ -9,12 +9,14 @@ mod index;
 mod invariants;
 mod policy;
 
-use barrow_types::encoding::Versioned;
+use barrow_types::encoding::{DecodeError, Versioned};
+use barrow_types::optional_fields::{OptionalFields, TaggedValues};
 use barrow_types::{Holders, ManifestHash, ObjectInfo, ObjectKey, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 pub use self::index::*;
 pub use self::policy::*;
+use super::delivery::CopyStates;
 use super::key::{FileRetention, KeyError, find_holders};
 
 /// What never changes about a version.
@@ -56,6 +58,9 @@ pub struct Version {
     pub replaced: Option<Timestamp>,
     /// `None` for a delete marker.
     pub object: Option<ObjectInfo>,
+    /// The record that holds the version stores this in an optional field.
+    #[serde(skip)]
+    pub copies: CopyStates,
 }
 
 /// A new value for the register of one version.
@@ -81,6 +86,40 @@ pub struct VersionRecord {
 impl Versioned for VersionRecord {
     const FORMAT_NAME: &str = "version record";
     const FORMAT_VERSION: u8 = 1;
+
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(self)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(self)
+    }
+}
+
+barrow_types::optional_fields! {
+    /// The stored form of the fields that a version has gained since its last format version.
+    #[derive(Debug, Default, Deserialize)]
+    pub struct VersionFields {
+        10 => copies: CopyStates,
+    }
+}
+
+impl OptionalFields for VersionRecord {
+    fn to_tagged_values(&self) -> TaggedValues {
+        let copies = self.version.as_ref().map(|it| it.copies.clone()).unwrap_or_default();
+        VersionFields { copies }.to_tagged_values()
+    }
+
+    fn set_tagged_values(
+        &mut self,
+        format: &'static str,
+        values: &TaggedValues,
+    ) -> Result<(), DecodeError> {
+        let mut fields = VersionFields::default();
+        fields.set_tagged_values(format, values)?;
+        self.version.as_mut().ok_or(DecodeError::Malformed { format })?.copies = fields.copies;
+        Ok(())
+    }
 }
 
 impl VersionRecord {

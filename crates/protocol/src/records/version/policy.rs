@@ -5,8 +5,8 @@ use std::time::Duration;
 use barrow_types::{Retention, TimeBounds, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::records::KeyError;
 use crate::records::bucket::{BucketGeneration, BucketInfo, Versioning};
+use crate::records::{DeliveryPolicy, KeyError};
 
 /// Later states of a bucket's versioning compare greater.
 #[derive(
@@ -20,7 +20,7 @@ pub struct VersioningState {
 /// A gateway may pause for any time between reading this and using it. That is safe, because a key
 /// keeps the latest `state` that it has seen, an early `now` ends no retention, and the age of a
 /// replaced version counts from its flush.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct WritePolicy {
     pub state: VersioningState,
     pub has_object_lock: bool,
@@ -33,6 +33,7 @@ pub struct WritePolicy {
     pub max_clock_lag: Duration,
     /// The part of `max_clock_lead` that a short outage explains as well as a jump of the clocks.
     pub possible_outage: Duration,
+    pub delivery: DeliveryPolicy,
 }
 
 impl WritePolicy {
@@ -47,6 +48,7 @@ impl WritePolicy {
             max_clock_lead: time.wall_time.duration_since(time.earliest),
             max_clock_lag: time.latest.duration_since(time.wall_time),
             possible_outage: time.earliest_after_outage.duration_since(time.earliest),
+            delivery: DeliveryPolicy { rules: settings.delivery.clone(), ..Default::default() },
         }
     }
 

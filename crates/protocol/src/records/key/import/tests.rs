@@ -21,7 +21,8 @@ fn create_version(sequence: u64, is_null: bool) -> RetiredVersion {
         data: ObjectData::Inline("x".into()),
     };
     let label = VersionLabel { upload, sequence, is_null, modified: time, published: time };
-    let version = Version { label, replaced: None, object: Some(object) };
+    let version =
+        Version { label, replaced: None, object: Some(object), copies: Default::default() };
     RetiredVersion { key: get_key(), version, versioning: Some(VersioningState::default()) }
 }
 

@@ -1,0 +1,51 @@
+//! The delivery of events and copies.
+
+use std::time::Duration;
+
+use barrow_types::{ObjectKey, RegisterId, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::NodeCall;
+use crate::records::{DeliveryTarget, Destination};
+
+/// Asks a node whether it is delivering the queue of the key with `register` for `target`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IsDeliveryRunning {
+    pub register: RegisterId,
+    pub target: DeliveryTarget,
+}
+
+impl NodeCall for IsDeliveryRunning {
+    const METHOD: &str = "delivery.is_running";
+    /// A node that does not answer only causes repeated work.
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    type Reply = bool;
+}
+
+/// Makes a node send one part of a version to a remote upload, unless it is doing so already. A part
+/// can take longer than a call, so the caller repeats this until the part has ended.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyPart {
+    pub key: ObjectKey,
+    pub version: VersionId,
+    pub destination: Destination,
+    pub remote_upload_id: String,
+    /// The index in the version's manifest.
+    pub part_index: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartProgress {
+    Running,
+    Stored,
+    /// The remote has asked for fewer requests.
+    Throttled,
+    Failed {
+        reason: String,
+    },
+}
+
+impl NodeCall for CopyPart {
+    const METHOD: &str = "delivery.copy_part";
+    type Reply = PartProgress;
+}

@@ -1,0 +1,52 @@
+//! The optional fields of the key record.
+
+use std::collections::BTreeMap;
+
+use barrow_types::UploadId;
+use barrow_types::encoding::DecodeError;
+use barrow_types::optional_fields::{OptionalFields, TaggedValues};
+use serde::Deserialize;
+
+use super::KeyRecord;
+use crate::records::delivery::{CopyQueue, CopyStates, Destination, EventQueue, ExistingScan};
+
+barrow_types::optional_fields! {
+    /// The fields that the key record has gained since its last format version.
+    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+    pub struct KeyFields {
+        /// The last sequencer of an event, number of a pending copy or number of a claim.
+        10 => pub(super) last_outbox_number: u64,
+        /// By webhook.
+        11 => pub(super) event_queues: BTreeMap<String, EventQueue>,
+        12 => pub(super) copy_queues: BTreeMap<Destination, CopyQueue>,
+        13 => pub(super) existing_scans: BTreeMap<Destination, ExistingScan>,
+        /// Of the current version.
+        14 => pub(super) current_copies: CopyStates,
+        /// Of the versions in the updates. It is empty in memory, where each version has its own.
+        15 => update_copies: BTreeMap<UploadId, CopyStates>,
+    }
+}
+
+impl OptionalFields for KeyRecord {
+    fn to_tagged_values(&self) -> TaggedValues {
+        let versions = self.get_updates().iter().filter_map(|update| update.version.as_ref());
+        let replicated = versions.filter(|version| !version.copies.is_empty());
+        let update_copies = replicated.map(|it| (it.label.upload, it.copies.clone())).collect();
+        let mut values = self.optional.to_tagged_values();
+        values.extend(KeyFields { update_copies, ..KeyFields::default() }.to_tagged_values());
+        values
+    }
+
+    fn set_tagged_values(
+        &mut self,
+        format: &'static str,
+        values: &TaggedValues,
+    ) -> Result<(), DecodeError> {
+        self.optional.set_tagged_values(format, values)?;
+        for (upload, copies) in std::mem::take(&mut self.optional.update_copies) {
+            let version = self.history.as_mut().and_then(|it| it.find_version_mut(upload));
+            version.ok_or(DecodeError::Malformed { format })?.copies = copies;
+        }
+        Ok(())
+    }
+}
