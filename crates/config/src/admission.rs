@@ -8,8 +8,8 @@ use crate::error::{InvalidValue, check_range};
 
 /// The defaults are for this many disks per node. They grow in proportion to more.
 const BASE_DISK_COUNT: usize = 12;
-/// Each waiting request occupies a connection, and this is half of the default `s3.max_connections`.
-const MAX_DEFAULT_QUEUE_LIMIT: usize = 4096;
+/// At 2.8 GB/s, a node admits this many parts of 64 MiB within the default `queue_timeout`.
+const MAX_DEFAULT_QUEUE_LIMIT: usize = 2048;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]

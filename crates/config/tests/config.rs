@@ -57,21 +57,41 @@ fn a_file_from_any_editor_gives_the_same_values() {
     }
 }
 
+/// Gives each node `disk_count` disks, and puts `permits_line` in place of that of `VALID_TEXT`.
+fn create_text_with_disks(disk_count: usize, permits_line: &str) -> String {
+    let disks = Vec::from_iter((0..disk_count).map(|index| format!("/d{index}")));
+    let text = VALID_TEXT.replace("permits = 32", permits_line);
+    let lines = text.lines().map(|line| match line.starts_with("disks = ") {
+        true => format!("disks = {disks:?}"),
+        false => line.to_owned(),
+    });
+    Vec::from_iter(lines).join("\n")
+}
+
+#[test]
+fn disks_get_the_memory_that_requests_leave_of_the_budget() {
+    let get_buffer_mib = |section: &str, node_memory_gib: u64| {
+        let config = parse_config(&(create_text_with_disks(60, "") + section))?;
+        let bytes = config.memory.compute_buffer_bytes(&config.admission, 60, node_memory_gib << 30);
+        Ok::<_, String>(bytes >> 20)
+    };
+    assert_eq!(get_buffer_mib("", 32), Ok(5536));
+    assert_eq!(get_buffer_mib("", 512), Ok(5536));
+    assert_eq!(get_buffer_mib("", 8), Ok(3072));
+    assert_eq!(get_buffer_mib("\n[memory]\nbudget = '32GiB'", 8), Ok(5536 + 16_384));
+    let message = get_buffer_mib("\n[memory]\nbudget = '8GiB'", 32).unwrap_err();
+    assert!(message.contains("memory.budget") && message.contains("14.0 GiB"), "{message}");
+}
+
 #[test]
 fn admission_defaults_follow_the_disks_and_explicit_settings_stay_fixed() {
-    let get_limits = |disk_count: usize, permits_line: &str| {
-        let disks = Vec::from_iter((0..disk_count).map(|index| format!("/d{index}")));
-        let text = VALID_TEXT.replace("permits = 32", permits_line);
-        let lines = text.lines().map(|line| match line.starts_with("disks = ") {
-            true => format!("disks = {disks:?}"),
-            false => line.to_owned(),
-        });
-        let config = parse_config(&Vec::from_iter(lines).join("\n")).unwrap();
+    let get_limits = |disk_count, permits_line| {
+        let config = parse_config(&create_text_with_disks(disk_count, permits_line)).unwrap();
         (config.admission.permits, config.admission.queue_limit)
     };
     assert_eq!(get_limits(4, ""), (32, 1024));
     assert_eq!(get_limits(12, ""), (32, 1024));
-    assert_eq!(get_limits(60, ""), (160, 4096));
+    assert_eq!(get_limits(60, ""), (160, 2048));
     assert_eq!(get_limits(60, "permits = 32\nqueue_limit = 1024"), (32, 1024));
 }
 

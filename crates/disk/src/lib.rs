@@ -5,6 +5,7 @@
 //! an [`Inventory`], and describes its own health in a [`DiskReport`].
 
 mod bad_sectors;
+mod budget;
 mod disk;
 mod error;
 mod files;
@@ -22,6 +23,7 @@ mod state_file;
 mod tests;
 mod volume;
 
+pub use budget::NodeBudget;
 pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;

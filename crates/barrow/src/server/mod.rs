@@ -20,7 +20,7 @@ use barrow_admin::AdminApi;
 use barrow_admin::traffic::TrafficMonitor;
 use barrow_admission::{Admission, Limits};
 use barrow_config::{AdmissionConfig, Config, S3Config};
-use barrow_disk::Volume;
+use barrow_disk::{NodeBudget, Volume};
 use barrow_node::{Node, create_service};
 use barrow_rpc::{NodeAddress, TcpOptions, TcpTransport};
 use barrow_runtime::Environment;
@@ -167,8 +167,13 @@ fn start_node(
     transport: &Arc<TcpTransport>,
     listener: TcpListener,
 ) -> Arc<Node> {
+    let disk_count = config.get_node(node).list_directories().count();
+    let node_memory_bytes = config.store.write.node_memory_bytes;
+    let buffer_bytes =
+        config.memory.compute_buffer_bytes(&config.admission, disk_count, node_memory_bytes);
+    let budget = NodeBudget::new(disk_count, buffer_bytes);
     let create_volume = |directory| {
-        let volume = Volume::from_directory(directory);
+        let volume = Volume::from_directory(directory).with_budget(&budget);
         if config.faults.enabled { volume.with_fault_injection() } else { volume }
     };
     let volumes = config.get_node(node).list_directories().map(create_volume).collect();

@@ -25,6 +25,8 @@ struct ConfigFile {
     #[serde(default)]
     admission: AdmissionConfig,
     #[serde(default)]
+    memory: MemoryConfig,
+    #[serde(default)]
     s3: S3Config,
     #[serde(default)]
     faults: FaultsConfig,
@@ -137,6 +139,7 @@ pub struct Config {
     pub nodes: Vec<NodeConfig>,
     pub tls: Option<TlsConfig>,
     pub admission: AdmissionConfig,
+    pub memory: MemoryConfig,
     pub s3: S3Config,
     pub faults: FaultsConfig,
     pub store: StoreConfig,
@@ -156,6 +159,9 @@ impl Config {
         file.validate_values().map_err(|error| ConfigError::new(path, error))?;
         let document: toml::Table = text.parse().expect("the text has parsed as TOML");
         file.admission.scale_defaults(document.get("admission"), file.count_disks_per_node());
+        let disk_counts = file.nodes.iter().map(|node| node.list_directories().count());
+        let result = file.memory.validate_values(&file.admission, disk_counts.max().unwrap_or(0));
+        result.map_err(|error| ConfigError::new(path, error))?;
         let section_digests = file.compute_section_digests(&document);
         file.resolve_paths(path.parent().unwrap_or(path));
         let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;
@@ -174,6 +180,7 @@ impl Config {
             nodes: file.nodes,
             tls: file.tls,
             admission: file.admission,
+            memory: file.memory,
             s3: file.s3,
             faults: file.faults,
             store: StoreConfig {

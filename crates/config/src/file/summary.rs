@@ -59,11 +59,12 @@ impl ConfigFile {
         &self,
         document: &toml::Table,
     ) -> BTreeMap<String, SectionDigest> {
-        let Self { cluster, nodes, access_keys: _, tls, admission, s3, faults, .. } = self;
+        let Self { cluster, nodes, access_keys: _, tls, admission, memory, s3, faults, .. } = self;
         let Self { placement, write, read, repair, scrub, garbage, storage, .. } = self;
         let settings: [(&str, &dyn Debug); _] = [
             ("tls", tls),
             ("admission", admission),
+            ("memory", memory),
             ("s3", s3),
             ("faults", faults),
             ("placement", placement),

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::budget::DiskAccounts;
 use crate::volume::{DeviceErrors, Watcher};
 use crate::{
     DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume,
@@ -105,8 +106,8 @@ struct Scheduler {
 impl DiskIo {
     pub fn new(volume: Volume) -> Self {
         Self(Arc::new(Scheduler {
+            queue: Mutex::new(Queue::new(volume.accounts.clone(), Instant::now())),
             volume,
-            queue: Mutex::new(Queue::new(Instant::now())),
             environment: OnceLock::new(),
             timer_deadline: Mutex::default(),
             ready_to_sync: Notify::new(),
@@ -152,6 +153,10 @@ impl DiskIo {
 
     pub(crate) fn get_device_errors(&self) -> &DeviceErrors {
         &self.0.volume.errors
+    }
+
+    pub(crate) fn get_accounts(&self) -> &DiskAccounts {
+        &self.0.volume.accounts
     }
 
     pub(crate) fn get_watcher(&self) -> Option<&Arc<Watcher>> {

@@ -2,7 +2,8 @@
 //!
 //! Metadata jobs have their own threads. The other lanes share the disk by weight, and only a
 //! small window of their jobs runs at once, so that the device's queue stays short. A job that
-//! later jobs have overtaken is a straggler: it keeps its thread but leaves the window.
+//! later jobs have overtaken is a straggler: it keeps its thread but leaves the window. Every running
+//! job counts against the node's [budget](crate::budget) of threads.
 //!
 //! On a disk that seeks, [`Slices`] also decides when each kind of transfer may run.
 
@@ -15,6 +16,7 @@ use super::rate::{RateEstimator, Sample};
 use super::slices::{Backlog, Group, Slices};
 use super::{IoClass, Request, Transfer};
 use crate::DiskLoad;
+use crate::budget::{Charge, Demand, DiskAccounts};
 
 const MAX_RUNNING_METADATA_JOBS: usize = 16;
 /// Includes stragglers.
@@ -22,6 +24,8 @@ const MAX_RUNNING_DATA_JOBS: usize = 48;
 /// The window is full when it has both this many jobs and this many bytes.
 const WINDOW_JOB_COUNT: usize = 4;
 const WINDOW_BYTES: u64 = 4 << 20;
+/// While the node is short of threads, a window grows to only this many jobs.
+const MIN_WINDOW_JOB_COUNT: usize = 2;
 /// What a job costs at least, as an allowance for seeks and system calls.
 const MIN_JOB_COST_BYTES: u64 = 128 << 10;
 const MAX_QUEUED_JOBS_PER_LANE: usize = 8192;
@@ -65,9 +69,11 @@ struct RunningJob {
     started_at: Instant,
     /// The cost of the jobs that started later and finished earlier.
     overtaking_cost: u64,
+    _thread: Charge,
 }
 
 pub struct Queue<J> {
+    accounts: DiskAccounts,
     lanes: [Lane<J>; LANE_WEIGHTS.len()],
     /// In the order of starting.
     running: Vec<RunningJob>,
@@ -90,8 +96,9 @@ fn get_cost(transfer: Transfer) -> u64 {
 }
 
 impl<J> Queue<J> {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(accounts: DiskAccounts, now: Instant) -> Self {
         Self {
+            accounts,
             lanes: std::array::from_fn(|_| Lane { jobs: BTreeMap::new(), virtual_time: 0 }),
             running: Vec::new(),
             virtual_time: 0,
@@ -160,7 +167,11 @@ impl<J> Queue<J> {
             self.queued_write_bytes -= transfer.get_written_size();
             self.slices.record_start(transfer, now);
         }
-        self.running.push(RunningJob { id, transfer, started_at: now, overtaking_cost: 0 });
+        let _thread = match index {
+            METADATA_LANE => self.accounts.metadata_threads.charge(1),
+            _ => self.accounts.transfer_threads.charge(1),
+        };
+        self.running.push(RunningJob { id, transfer, started_at: now, overtaking_cost: 0, _thread });
         Some((id, job))
     }
 
@@ -191,7 +202,10 @@ impl<J> Queue<J> {
             transfers.clone().filter(|job| job.overtaking_cost < 2 * get_cost(job.transfer));
         let window_bytes: u64 = window.clone().map(|job| get_cost(job.transfer)).sum();
         let factor = self.get_window_factor(now);
+        let is_starved = window.clone().count() < factor * MIN_WINDOW_JOB_COUNT;
+        let demand = if is_starved { Demand::Required } else { Demand::Optional };
         transfers.count() >= MAX_RUNNING_DATA_JOBS
+            || !self.accounts.transfer_threads.can_charge(1, demand)
             || window.count() >= factor * WINDOW_JOB_COUNT
                 && window_bytes >= factor as u64 * WINDOW_BYTES
     }
@@ -200,6 +214,7 @@ impl<J> Queue<J> {
         let metadata_job_count = self.running.len() - self.list_running_transfers().count();
         if !self.lanes[METADATA_LANE].jobs.is_empty()
             && metadata_job_count < MAX_RUNNING_METADATA_JOBS
+            && self.accounts.metadata_threads.can_charge(1, Demand::Required)
         {
             return Some(METADATA_LANE);
         }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use barrow_runtime::Environment;
 use barrow_types::RegisterId;
-use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::batch::Batch;
 use super::database::Database;
 use super::failure::Failure;
+use crate::budget::{Account, Charge, Demand};
 use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, IoClass};
 
@@ -17,6 +18,8 @@ use crate::{DiskError, DiskIo, DiskResult, IoClass};
 const QUEUE_CAPACITY: usize = 2048;
 /// Bounds their records, including those of the batch that is being written.
 pub(super) const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A record is in memory as it was received and as it is encoded for the log.
+const COPY_COUNT: u64 = 2;
 const MAX_BATCH_SIZE: usize = 256;
 
 /// Edits the batch, and returns the function that replies once the batch is durable.
@@ -29,7 +32,7 @@ pub(super) struct Writer {
     pub database: Arc<Database>,
     pub opened_at: Instant,
     queue: mpsc::Sender<Operation>,
-    queue_bytes: Arc<Semaphore>,
+    memory: Account,
 }
 
 impl Writer {
@@ -42,10 +45,18 @@ impl Writer {
     ) -> Self {
         let database = Arc::new(database);
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let memory = io.get_accounts().record_bytes.clone();
         let (io, space, changes) = (io.clone(), space.clone(), changes.clone());
         environment.spawn_task(run_writer(database.clone(), io, space, receiver, changes));
-        let queue_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        Self { database, opened_at: Instant::now(), queue, queue_bytes }
+        Self { database, opened_at: Instant::now(), queue, memory }
+    }
+
+    /// An empty queue accepts any record, so that the largest one can be written too.
+    fn reserve_memory(&self, byte_count: usize) -> Option<Charge> {
+        let (used, amount) = (self.memory.get_used(), COPY_COUNT * byte_count as u64);
+        let fits = used + amount <= COPY_COUNT * MAX_QUEUED_BYTES as u64
+            && self.memory.can_charge(amount, Demand::Required);
+        (fits || used == 0).then(|| self.memory.charge(amount))
     }
 
     /// Returns the result of `operation` once its effect is durable. It holds `byte_count` bytes of
@@ -55,15 +66,13 @@ impl Writer {
         byte_count: usize,
         operation: impl FnOnce(&mut Batch) -> Result<T, Failure> + Send + 'static,
     ) -> DiskResult<T> {
-        let byte_count = byte_count.min(MAX_QUEUED_BYTES) as u32;
-        let permit = self.queue_bytes.clone().try_acquire_many_owned(byte_count);
-        let permit = permit.map_err(|_| DiskError::Overloaded)?;
+        let charge = self.reserve_memory(byte_count).ok_or(DiskError::Overloaded)?;
         let (sender, receiver) = oneshot::channel();
         let queued = self.queue.try_send(Box::new(move |batch| {
             let result = operation(batch)?;
             // The caller may have stopped waiting.
             Ok(Box::new(move || {
-                drop(permit);
+                drop(charge);
                 _ = sender.send(result);
             }))
         }));

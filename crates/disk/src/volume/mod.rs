@@ -20,8 +20,9 @@ use bytes::Bytes;
 use faults::{FaultInjector, FaultyFileSystem};
 use local::LocalFileSystem;
 use retrying::Retrying;
-use thread_pool::ThreadPool;
+use thread_pool::DiskExecutor;
 
+use crate::budget::{DiskAccounts, NodeBudget};
 use crate::report::Space;
 
 pub use device_errors::DeviceErrno;
@@ -133,6 +134,7 @@ pub struct Volume {
     device: Arc<dyn FileSystem>,
     pub(crate) errors: Arc<DeviceErrors>,
     pub(crate) executor: Arc<dyn Executor>,
+    pub(crate) accounts: DiskAccounts,
     pub(crate) injector: Option<Arc<FaultInjector>>,
     /// The host's directory under `device`, if it has one. Other programs can change that.
     pub(crate) directory: Option<Arc<LocalFileSystem>>,
@@ -142,7 +144,13 @@ impl Volume {
     pub fn new(device: Arc<dyn FileSystem>, executor: Arc<dyn Executor>) -> Self {
         let file_system = Arc::new(Retrying::new(device.clone()));
         let errors = file_system.errors.clone();
-        Self { device, file_system, errors, executor, injector: None, directory: None }
+        let accounts = DiskAccounts::default();
+        Self { device, file_system, errors, executor, accounts, injector: None, directory: None }
+    }
+
+    /// Makes the volume share threads and memory with the others that have `budget`.
+    pub fn with_budget(self, budget: &NodeBudget) -> Self {
+        Self { accounts: budget.open_accounts(), ..self }
     }
 
     /// Makes the volume accept injected faults. Without this it has no code path that injects one.
@@ -152,6 +160,7 @@ impl Volume {
         Self {
             injector: Some(injector),
             directory: self.directory,
+            accounts: self.accounts,
             ..Self::new(device, self.executor)
         }
     }
@@ -159,14 +168,15 @@ impl Volume {
     /// Uses the directory `root`, which need not exist yet. Does no I/O and starts no thread.
     pub fn from_directory(root: impl Into<PathBuf>) -> Self {
         let root = root.into();
-        let threads = ThreadPool::new(tracing::error_span!("disk", directory = ?root));
+        let executor = DiskExecutor(tracing::error_span!("disk", directory = ?root));
         let directory = Arc::new(LocalFileSystem::new(root));
-        Self { directory: Some(directory.clone()), ..Self::new(directory, Arc::new(threads)) }
+        Self { directory: Some(directory.clone()), ..Self::new(directory, Arc::new(executor)) }
     }
 
     /// Returns a new volume for the same directory, and makes this one refuse changes by path.
     pub(crate) fn create_successor(&self) -> Option<Self> {
-        let successor = Self::from_directory(self.directory.as_ref()?.abandon_root());
+        let successor = Self::from_directory(self.directory.as_ref()?.abandon_root())
+            .with_budget(&self.accounts.node);
         Some(if self.injector.is_some() { successor.with_fault_injection() } else { successor })
     }
 

@@ -1,4 +1,5 @@
-//! The threads that run one disk's jobs. They start on demand and exit when idle.
+//! The threads that run the jobs of all disks. They start on demand and exit when idle. The pool has no
+//! limit of its own, so no disk waits for a thread that another holds. The [budget](crate::budget) bounds it.
 //!
 //! Only one thread is being woken at a time. If it leaves jobs in the queue, it wakes the next
 //! before it starts its own, so no job waits for one that blocks. When CPUs are busy and jobs are
@@ -6,7 +7,7 @@
 //! two wake-ups. `journal/small-objects.md` compares this with a wake-up per job.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -17,14 +18,13 @@ use super::{Executor, Job};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Each disk has its own, so that a stalled disk cannot occupy the threads of another. Dropping it
-/// joins no thread.
-pub struct ThreadPool(Arc<Shared>);
+static POOL: LazyLock<Arc<ThreadPool>> = LazyLock::new(|| ThreadPool::new(IDLE_TIMEOUT));
 
-struct Shared {
+/// Runs one disk's jobs in the pool of the process. Its span identifies the disk in whatever they log.
+pub struct DiskExecutor(pub Span);
+
+struct ThreadPool {
     idle_timeout: Duration,
-    /// Identifies the disk in whatever a job logs.
-    span: Span,
     state: Mutex<State>,
 }
 
@@ -37,25 +37,24 @@ struct State {
     has_waking_thread: bool,
 }
 
-impl ThreadPool {
-    pub fn new(span: Span) -> Self {
-        Self::with_idle_timeout(span, IDLE_TIMEOUT)
-    }
-
-    fn with_idle_timeout(span: Span, idle_timeout: Duration) -> Self {
-        Self(Arc::new(Shared { idle_timeout, span, state: Mutex::default() }))
-    }
-}
-
-impl Executor for ThreadPool {
+impl Executor for DiskExecutor {
     fn spawn_job(&self, job: Job) {
-        let mut state = self.0.state.lock();
-        state.jobs.push_back(job);
-        self.0.wake_thread_if_needed(state);
+        let span = self.0.clone();
+        POOL.spawn_job(Box::new(move || span.in_scope(job)));
     }
 }
 
-impl Shared {
+impl ThreadPool {
+    fn new(idle_timeout: Duration) -> Arc<Self> {
+        Arc::new(Self { idle_timeout, state: Mutex::default() })
+    }
+
+    fn spawn_job(self: &Arc<Self>, job: Job) {
+        let mut state = self.state.lock();
+        state.jobs.push_back(job);
+        self.wake_thread_if_needed(state);
+    }
+
     fn wake_thread_if_needed(self: &Arc<Self>, mut state: MutexGuard<State>) {
         if state.jobs.is_empty() || state.has_waking_thread {
             return;
@@ -71,10 +70,11 @@ impl Shared {
 
     /// After a failure, the queue waits for a running job to finish or for the next submission.
     fn start_thread(self: &Arc<Self>) {
-        let (builder, shared) = (thread::Builder::new().name("barrow-disk".into()), self.clone());
-        if let Err(error) = builder.spawn(move || shared.span.in_scope(|| shared.run_jobs())) {
+        let pool = self.clone();
+        let builder = thread::Builder::new().name("barrow-disk".into());
+        if let Err(error) = builder.spawn(move || pool.run_jobs()) {
             self.state.lock().has_waking_thread = false;
-            tracing::warn!(parent: &self.span, %error, "cannot start a disk thread");
+            tracing::warn!(%error, "cannot start a disk thread");
         }
     }
 
@@ -117,7 +117,7 @@ mod tests {
     const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
     /// Runs `job_count` jobs, each of which blocks until all have started.
-    fn run_blocking_jobs(pool: &ThreadPool, job_count: usize) {
+    fn run_blocking_jobs(pool: &Arc<ThreadPool>, job_count: usize) {
         let (barrier, (sender, receiver)) = (Arc::new(Barrier::new(job_count)), mpsc::channel());
         for _ in 0..job_count {
             let (barrier, sender) = (barrier.clone(), sender.clone());
@@ -131,17 +131,17 @@ mod tests {
     #[test]
     fn no_job_waits_for_a_blocked_job_while_threads_start_and_exit() {
         for idle_timeout in [Duration::ZERO, Duration::from_micros(50), IDLE_TIMEOUT] {
-            let pool = ThreadPool::with_idle_timeout(Span::none(), idle_timeout);
+            let pool = ThreadPool::new(idle_timeout);
             (0..200).for_each(|round| run_blocking_jobs(&pool, 1 + round % 8));
         }
     }
 
     #[test]
     fn idle_threads_exit() {
-        let pool = ThreadPool::with_idle_timeout(Span::none(), Duration::from_millis(1));
+        let pool = ThreadPool::new(Duration::from_millis(1));
         run_blocking_jobs(&pool, 4);
         let deadline = Instant::now() + TEST_TIMEOUT;
-        while Arc::strong_count(&pool.0) > 1 {
+        while Arc::strong_count(&pool) > 1 {
             assert!(Instant::now() < deadline, "a thread is still running");
             thread::sleep(Duration::from_millis(1));
         }

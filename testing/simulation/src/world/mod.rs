@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::{ClusterSecrets, Secret};
-use barrow_disk::DiskState;
+use barrow_disk::{DiskState, NodeBudget};
 use barrow_maintenance::get_disk_status;
 use barrow_node::{Node, create_service};
 use barrow_placement::{AddedNode, Expansion};
@@ -30,7 +30,7 @@ use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
 use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
-    DiskId, MemberIndex, Membership, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId,
+    Limit,    DiskId, MemberIndex, Membership, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId,
     WRITE_QUORUM,
 };
 use tokio::sync::{Notify, watch};
@@ -52,6 +52,9 @@ pub use parameters::Layout;
 pub use parameters::Parameters;
 pub use process::{INITIAL_UNIX_TIME_MS, Process};
 pub use random::Random;
+
+/// With the small value, large shards are written in the smallest extents.
+const DISK_MEMORY_BYTES: Limit<u64> = Limit::new(4 << 30, 64 << 20);
 
 pub struct World {
     pub random: Random,
@@ -264,7 +267,9 @@ impl World {
         let is_old = self.old_programs.borrow().contains(&node);
         let versions =
             NodeVersions::with_newest(if is_old { OLDEST_VERSION } else { NEWEST_VERSION });
-        let volumes = self.list_drives(node).map(|it| it.mount_volume(process.clone())).collect();
+        let budget = NodeBudget::new(self.list_drives(node).count(), DISK_MEMORY_BYTES.get());
+        let mount_volume = |drive: &Drive| drive.mount_volume(process.clone()).with_budget(&budget);
+        let volumes = self.list_drives(node).map(mount_volume).collect();
         let initial_map = Arc::new(self.parameters.map.get_initial_map());
         let added_nodes = &self.nodes[initial_map.list_nodes().len()..];
         let is_added = added_nodes.contains(&node);

@@ -1,34 +1,23 @@
 //! Collects appended chunks into writes that are aligned for `O_DIRECT`.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use barrow_buffer::{ALIGNMENT, AlignedBuffer};
 use bytes::Bytes;
 
-/// The size of all buffers of a disk.
-#[derive(Clone, Default)]
-pub struct BufferedBytes(Arc<AtomicU64>);
-
-impl BufferedBytes {
-    pub fn get_total(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
-    }
-}
+use crate::budget::{Account, Charge};
 
 pub struct ExtentBuffer {
     chunks: Vec<Bytes>,
-    size: u64,
-    total_size: BufferedBytes,
+    /// Its amount is the size of `chunks`.
+    charge: Charge,
 }
 
 impl ExtentBuffer {
-    pub fn new(total_size: BufferedBytes) -> Self {
-        Self { chunks: Vec::new(), size: 0, total_size }
+    pub fn new(memory: &Account) -> Self {
+        Self { chunks: Vec::new(), charge: memory.charge(0) }
     }
 
     pub fn get_size(&self) -> u64 {
-        self.size
+        self.charge.get_amount()
     }
 
     pub fn get_chunks(&self) -> Vec<&[u8]> {
@@ -37,8 +26,7 @@ impl ExtentBuffer {
 
     pub fn push_chunk(&mut self, chunk: Bytes) {
         if !chunk.is_empty() {
-            self.size += chunk.len() as u64;
-            self.total_size.0.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+            self.charge.set_amount(self.get_size() + chunk.len() as u64);
             self.chunks.push(chunk);
         }
     }
@@ -46,8 +34,8 @@ impl ExtentBuffer {
     /// Removes all whole pages, as chunks with aligned addresses and lengths. Bytes are copied only
     /// from the first misalignment onward.
     pub fn take_pages(&mut self) -> Self {
-        let (mut pages, mut unaligned) = (Self::new(self.total_size.clone()), Vec::new());
-        self.total_size.0.fetch_sub(std::mem::take(&mut self.size), Ordering::Relaxed);
+        let (mut pages, mut unaligned) = (Self::new(self.charge.get_account()), Vec::new());
+        self.charge.set_amount(0);
         for mut chunk in std::mem::take(&mut self.chunks) {
             if unaligned.is_empty() && chunk.as_ptr().addr().is_multiple_of(ALIGNMENT) {
                 pages.push_chunk(split_pages(&mut chunk));
@@ -62,12 +50,6 @@ impl ExtentBuffer {
             self.push_chunk(copy);
         }
         pages
-    }
-}
-
-impl Drop for ExtentBuffer {
-    fn drop(&mut self) {
-        self.total_size.0.fetch_sub(self.size, Ordering::Relaxed);
     }
 }
 

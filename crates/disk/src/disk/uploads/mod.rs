@@ -41,7 +41,6 @@ use crate::{Disk, DiskResult, FileSystem, IoClass};
 use changes::ChangeLog;
 use deletion::DeletionDelays;
 use directory::{Directory, DirectoryAccess};
-use extent::BufferedBytes;
 use group_commit::GroupCommit;
 use undecodable::UndecodableState;
 
@@ -59,7 +58,6 @@ pub(crate) struct Uploads {
     durable_prefixes: [AtomicBool; 256],
     pub group_commit: GroupCommit,
     writer_count: AtomicUsize,
-    buffered_bytes: BufferedBytes,
     corrupt_shard_count: AtomicU64,
 }
 
@@ -76,7 +74,6 @@ impl Uploads {
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             group_commit: GroupCommit::default(),
             writer_count: AtomicUsize::new(0),
-            buffered_bytes: BufferedBytes::default(),
             corrupt_shard_count: AtomicU64::new(0),
         }
     }

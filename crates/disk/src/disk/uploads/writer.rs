@@ -17,16 +17,20 @@ use super::commit::StagedShard;
 use super::directory::Directory;
 use super::extent::ExtentBuffer;
 use super::group_commit::GroupedWrite;
+use crate::budget::{Charge, Demand};
 use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode, ShardPurpose};
 
 const MAX_WRITER_COUNT: usize = 4096;
-/// The memory in which the writers of a disk that seeks collect extents of [`MAX_EXTENT_SIZE`].
+/// The memory in which the writers of a disk that seeks collect extents of [`MAX_EXTENT_SIZE`], if the
+/// node's budget allows.
 pub const BUFFER_BUDGET_BYTES: u64 = 288 << 20;
 /// Without that, each writer collects its share of this. Reusing little memory saves CPU time.
 pub const BUFFER_RESERVE_BYTES: u64 = 64 << 20;
 const MIN_EXTENT_SIZE: u64 = 256 << 10;
+/// Covers the smallest extent, the end of the shard and the frame that arrives meanwhile.
+const LARGE_SHARD_RESERVATION_BYTES: u64 = 3 * MIN_EXTENT_SIZE;
 const MAX_SHARED_EXTENT_SIZE: u64 = 4 << 20;
 const MAX_EXTENT_SIZE: u64 = 8 << 20;
 /// The job that writes a smaller file also fsyncs it, which saves two handoffs between threads.
@@ -94,6 +98,8 @@ pub struct ShardWriter {
     created_at: Instant,
     size_hint: Option<u64>,
     buffer: ExtentBuffer,
+    /// The memory that the writer may still add to `buffer` without asking the node's budget.
+    reservation: Charge,
     verifier: Option<Box<ShardVerifier>>,
     /// Bytes in the file, or `None` after a write has failed or was cancelled.
     written_size: Option<u64>,
@@ -115,19 +121,21 @@ impl Disk {
         if !self.0.space.has_room_for_shards(purpose) {
             return Err(DiskError::Full);
         }
-        let (uploads, shard) = (&self.0.uploads, self.register_shard(upload, number, version)?);
-        let (created_at, buffer) =
-            (Instant::now(), ExtentBuffer::new(uploads.buffered_bytes.clone()));
-        let (verifier, written_size) = (None, Some(0));
+        let memory = &self.0.io.get_accounts().shard_bytes;
+        let reservation = memory.try_charge(get_reserved_bytes(size_hint)).ok_or_else(|| {
+            metrics::counter!("barrow_disk_memory_refusals_total").increment(1);
+            DiskError::Overloaded
+        })?;
         Ok(ShardWriter {
-            shard,
+            shard: self.register_shard(upload, number, version)?,
             class,
             purpose,
-            created_at,
+            created_at: Instant::now(),
             size_hint,
-            buffer,
-            verifier,
-            written_size,
+            buffer: ExtentBuffer::new(memory),
+            reservation,
+            verifier: None,
+            written_size: Some(0),
         })
     }
 
@@ -176,6 +184,12 @@ impl Disk {
     }
 }
 
+/// Returns the memory that a writer needs to finish its shard, however little the node has left.
+fn get_reserved_bytes(size_hint: Option<u64>) -> u64 {
+    let small_size = size_hint.filter(|&size| size <= ShardWriter::MAX_SINGLE_WRITE_SIZE);
+    small_size.unwrap_or(LARGE_SHARD_RESERVATION_BYTES)
+}
+
 impl ShardWriter {
     /// A shard whose size hint is at most this stays in memory until it is staged. Written in
     /// extents, the rest of it would only wait in socket buffers, which are scarcer.
@@ -206,11 +220,17 @@ impl ShardWriter {
             return Err(DiskError::Corrupt(format!("received block {}", block.stripe_index)));
         }
         self.buffer.push_chunk(data);
+        let reserved_bytes = get_reserved_bytes(self.size_hint);
+        self.reservation.set_amount(reserved_bytes.saturating_sub(self.buffer.get_size()));
         let uploads = &self.shard.disk.0.uploads;
-        let has_memory = || uploads.buffered_bytes.get_total() <= BUFFER_BUDGET_BYTES;
+        let memory = self.reservation.get_account();
+        let has_memory =
+            || memory.get_used() <= BUFFER_BUDGET_BYTES && memory.can_charge(0, Demand::Optional);
         let writer_count = uploads.writer_count.load(Ordering::Relaxed) as u64;
+        let has_reserve = memory.can_charge(BUFFER_RESERVE_BYTES, Demand::Required);
+        let reserve_bytes = if has_reserve { BUFFER_RESERVE_BYTES } else { 0 };
         let own_share =
-            (BUFFER_RESERVE_BYTES / writer_count).clamp(MIN_EXTENT_SIZE, MAX_SHARED_EXTENT_SIZE);
+            (reserve_bytes / writer_count).clamp(MIN_EXTENT_SIZE, MAX_SHARED_EXTENT_SIZE);
         if !self.has_full_extent(own_share) {
             return Ok(());
         }
@@ -223,6 +243,7 @@ impl ShardWriter {
                 write().map(|file| *shard.file.lock() = Some(file))
             });
             write.await?;
+            self.reservation.set_amount(reserved_bytes);
         }
         Ok(())
     }
@@ -245,6 +266,7 @@ impl ShardWriter {
                 "the shard has attempt and length {actual:?}, but part requires {expected:?}"
             )));
         }
+        self.reservation.set_amount(0);
         self.buffer.push_chunk(footer.to_file_tail().into());
         let requester = if self.get_size()? < MIN_GROUPED_FILE_SIZE.get() {
             self.write_pages(Transfer::Write, |_, write| Ok(write()?.sync_data()?)).await?;

@@ -52,7 +52,7 @@ impl Outcome {
 impl Model {
     fn new() -> Self {
         let now = Instant::now();
-        let mut queue = Queue::new(now);
+        let mut queue = Queue::new(Default::default(), now);
         queue.slices.detector.record_sync(COMMIT_TIME, Some(Duration::ZERO), now);
         let running = BTreeMap::new();
         Self {

@@ -35,7 +35,7 @@ impl Model {
     fn new() -> Self {
         let now = Instant::now();
         Self {
-            queue: Queue::new(now),
+            queue: Queue::new(Default::default(), now),
             bandwidth: 50 * MB,
             now,
             busy_until: now,
@@ -142,7 +142,7 @@ fn stalled_shard_writes_are_bounded_and_do_not_delay_metadata() {
 #[test]
 fn oldest_shard_is_written_first_unless_cancelled() {
     let now = Instant::now();
-    let mut queue = Queue::new(now);
+    let mut queue = Queue::new(Default::default(), now);
     let ids = [3, 1, 2].map(|seconds| {
         let request = Request {
             class: IoClass::Client,

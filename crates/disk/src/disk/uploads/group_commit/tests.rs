@@ -176,7 +176,7 @@ async fn one_failed_directory_fsync_fails_the_shards_of_every_upload_in_the_comm
 #[tokio::test]
 async fn shards_stay_in_memory_up_to_the_budget_and_are_written_beyond_it() {
     let fixture = Fixture::new().await;
-    let buffered_bytes = &fixture.disk.0.uploads.buffered_bytes;
+    let buffered_bytes = &fixture.disk.0.io.get_accounts().shard_bytes;
     let (part, shard) = encode_part(1, 0, 48 << 20);
     // Writers share these pages, so the test needs little memory.
     let shard = barrow_buffer::AlignedBuffer::from_chunks(&[shard]).freeze();
@@ -187,10 +187,10 @@ async fn shards_stay_in_memory_up_to_the_budget_and_are_written_beyond_it() {
         writer.append(shard.clone()).await.unwrap();
         writers.push(writer);
         assert_eq!(fixture.count_temporary_files(), (index + 1).saturating_sub(fitting_count));
-        assert!(buffered_bytes.get_total() <= BUFFER_BUDGET_BYTES + BUFFER_RESERVE_BYTES);
+        assert!(buffered_bytes.get_used() <= BUFFER_BUDGET_BYTES + BUFFER_RESERVE_BYTES);
     }
     writers.pop().unwrap().stage(part.clone()).await.unwrap().commit().await.unwrap();
     assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(true));
     drop(writers);
-    assert_eq!(buffered_bytes.get_total(), 0);
+    assert_eq!(buffered_bytes.get_used(), 0);
 }
