@@ -72,7 +72,8 @@ fn create_text_with_disks(disk_count: usize, permits_line: &str) -> String {
 fn disks_get_the_memory_that_requests_leave_of_the_budget() {
     let get_buffer_mib = |section: &str, node_memory_gib: u64| {
         let config = parse_config(&(create_text_with_disks(60, "") + section))?;
-        let bytes = config.memory.compute_buffer_bytes(&config.admission, 60, node_memory_gib << 30);
+        let bytes =
+            config.memory.compute_buffer_bytes(&config.admission, 60, node_memory_gib << 30);
         Ok::<_, String>(bytes >> 20)
     };
     assert_eq!(get_buffer_mib("", 32), Ok(5536));

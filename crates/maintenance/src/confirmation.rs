@@ -12,7 +12,7 @@ use barrow_protocol::messages::{CoordinatorState, ReadCoordinatorState};
 use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_replica::DiskHandler;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::maintained::MaintainedReplica;
 
@@ -60,7 +60,11 @@ impl MaintainedReplica {
         loop {
             let confirmed = *confirmed_until.borrow();
             let request = requests.wait_for(|&until| until > confirmed);
-            let is_requested = timeout(IDLE_DELAY, request).await.is_ok();
+            let is_requested = tokio::select! {
+                biased;
+                _ = request => true,
+                () = self.environment.sleep_until_tick(IDLE_DELAY) => false,
+            };
             let time = if is_requested { Instant::now() } else { get_past_instant(INTERVAL) };
             if self.is_serving() && worker.track_run(self.confirm_until(time)).await.is_some() {
                 confirmed_until.send_replace(time.max(confirmed));
@@ -92,11 +96,10 @@ impl DiskHandler<ReadCoordinatorState> for MaintainedReplica {
     ) -> DiskResult<CoordinatorState> {
         let reachable = self.set.find_reachable_members(call.probed).await;
         let registries = [&self.workers, &self.gateway.cluster.workers];
-        let mut workers = registries.into_iter().flat_map(|workers| workers.list_statuses());
         Ok(CoordinatorState {
             reachable,
             is_behind: self.confirmation.is_overdue(),
-            is_failing: workers.any(|it| it.name.starts_with(&call.worker) && it.has_problem()),
+            is_failing: registries.iter().any(|workers| workers.has_problem(&call.worker)),
         })
     }
 }

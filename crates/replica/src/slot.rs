@@ -211,7 +211,7 @@ impl<O: Opening> DiskSlot<O> {
         loop {
             let io = self.get_io();
             let root_id = io.read_root_id().await;
-            let replacement = io.wait_for_replacement(root_id).shared();
+            let replacement = io.wait_for_replacement(root_id, &self.cluster.environment).shared();
             let opening = async {
                 while !io.is_replaced(root_id).await {
                     let replacement = replacement.clone();
@@ -396,7 +396,7 @@ async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
     tokio::select! {
         biased;
         never = run_probes(replica) => match never {},
-        error = wait_for_failure(&replica.disk) => error.into(),
+        error = wait_for_failure(replica) => error.into(),
         () = replica.disk.wait_until_closed() => ClosedDisk::OPENING,
     }
 }
@@ -417,7 +417,7 @@ async fn run_probes(replica: &Replica) -> Infallible {
         }
         // Status reports a fault as the disk's error.
         worker.record_success();
-        sleep(CHECK_INTERVAL).await;
+        replica.environment.sleep_until_tick(CHECK_INTERVAL).await;
     }
 }
 
@@ -456,11 +456,12 @@ async fn catch_up(replica: &Replica) -> Result<(), String> {
     Ok(())
 }
 
-async fn wait_for_failure(disk: &Disk) -> DiskError {
+async fn wait_for_failure(replica: &Replica) -> DiskError {
     let mut failure_count = 0;
     loop {
-        sleep(if failure_count == 0 { CHECK_INTERVAL } else { MIN_RETRY_DELAY }).await;
-        match disk.check_volume().await {
+        let delay = if failure_count == 0 { CHECK_INTERVAL } else { MIN_RETRY_DELAY };
+        replica.environment.sleep_until_tick(delay).await;
+        match replica.disk.check_volume().await {
             Ok(()) => failure_count = 0,
             Err(error) if failure_count + 1 == MAX_FAILED_CHECKS => return error,
             Err(DiskError::Stalled | DiskError::Overloaded) => {}

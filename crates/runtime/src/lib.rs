@@ -6,6 +6,7 @@
 
 mod audit;
 mod stopwatch;
+mod ticks;
 mod workers;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use audit::audit_layout_change;
 pub use stopwatch::Stopwatch;
+use ticks::Ticks;
 pub use workers::{Worker, WorkerStatus, Workers};
 
 /// The sources of nondeterminism of one node.
@@ -42,11 +44,11 @@ pub trait Host: Send + Sync + 'static {
 
 /// A shared handle to a [`Host`].
 #[derive(Clone)]
-pub struct Environment(Arc<dyn Host>);
+pub struct Environment(Arc<dyn Host>, Ticks);
 
 impl Environment {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self(host)
+        Self(host, Ticks::new(tokio::time::Instant::now()))
     }
 
     /// Uses the system clock and the current Tokio runtime. Panics outside a runtime.
@@ -78,6 +80,12 @@ impl Environment {
     /// Returns a uniform random duration below `maximum`.
     pub fn generate_jitter(&self, maximum: Duration) -> Duration {
         maximum.mul_f64(self.generate_fraction())
+    }
+
+    /// Sleeps for `duration`, give or take 250 ms, between two polls of a periodic worker.
+    /// The workers of a node then wake together.
+    pub fn sleep_until_tick(&self, duration: Duration) -> tokio::time::Sleep {
+        self.1.sleep(duration)
     }
 
     /// Runs `task` in the background, detached from the caller.

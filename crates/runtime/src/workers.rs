@@ -76,6 +76,13 @@ impl Workers {
         self.find_status(name).filter(|status| status.consecutive_failures > 0)?.last_error
     }
 
+    /// Returns whether a worker whose name starts with `prefix` is failing or stuck.
+    pub fn has_problem(&self, prefix: &str) -> bool {
+        let workers = self.workers.lock();
+        let mut matches = workers.iter().filter(|(name, _)| name.starts_with(prefix));
+        matches.any(|(_, worker)| worker.get_status().has_problem())
+    }
+
     pub fn list_statuses(&self) -> Vec<WorkerStatus> {
         self.workers.lock().values().map(Worker::get_status).collect()
     }

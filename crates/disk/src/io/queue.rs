@@ -171,7 +171,13 @@ impl<J> Queue<J> {
             METADATA_LANE => self.accounts.metadata_threads.charge(1),
             _ => self.accounts.transfer_threads.charge(1),
         };
-        self.running.push(RunningJob { id, transfer, started_at: now, overtaking_cost: 0, _thread });
+        self.running.push(RunningJob {
+            id,
+            transfer,
+            started_at: now,
+            overtaking_cost: 0,
+            _thread,
+        });
         Some((id, job))
     }
 

@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::time::Duration;
 
+use barrow_runtime::Environment;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -26,12 +27,16 @@ impl DiskIo {
         self.read_root_id().await.is_some_and(|id| Some(id) != root_id)
     }
 
-    pub async fn wait_for_replacement(&self, root_id: Option<(u64, u64)>) {
+    pub async fn wait_for_replacement(
+        &self,
+        root_id: Option<(u64, u64)>,
+        environment: &Environment,
+    ) {
         if self.0.volume.directory.is_none() {
             return pending().await;
         }
         while !self.is_replaced(root_id).await {
-            sleep(POLL_INTERVAL).await;
+            environment.sleep_until_tick(POLL_INTERVAL).await;
         }
     }
 

@@ -46,7 +46,7 @@ async fn run_polls(replica: &MaintainedReplica) {
     let inventory = replica.workers.register_worker(INVENTORY_WORKER);
     let quota_worker = replica.workers.register_worker("quota-reports");
     loop {
-        sleep(POLL_INTERVAL).await;
+        replica.environment.sleep_until_tick(POLL_INTERVAL).await;
         if !replica.is_serving() || !replica.set.is_coordinator(replica.member, &backfill).await {
             // Earlier failures no longer matter, because the work is another member's.
             worker.record_success();

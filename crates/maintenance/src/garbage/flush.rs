@@ -11,7 +11,6 @@ use barrow_replica::scan_names;
 use barrow_set_client::Worker;
 use barrow_types::{Limit, RegisterId, mark_rare_branch};
 use bytes::Bytes;
-use tokio::time::sleep;
 
 use super::SweepError;
 use crate::maintained::MaintainedReplica;
@@ -27,7 +26,8 @@ impl MaintainedReplica {
     pub(crate) async fn run_flushes(self: Arc<Self>) {
         let (worker, mut previous) = (self.workers.register_worker("flush"), Unflushed::new());
         loop {
-            sleep(FLUSH_INTERVAL + self.environment.generate_jitter(FLUSH_INTERVAL)).await;
+            let delay = FLUSH_INTERVAL + self.environment.generate_jitter(FLUSH_INTERVAL);
+            self.environment.sleep_until_tick(delay).await;
             if self.is_serving() {
                 worker.record_run(self.flush_abandoned_updates(&worker, &mut previous).await);
             }

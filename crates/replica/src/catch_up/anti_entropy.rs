@@ -113,7 +113,7 @@ impl Replica {
         let markers = self.workers.register_worker("markers");
         sleep(self.environment.generate_jitter(COMPARISON_INTERVAL)).await;
         for peer in (0..SET_SIZE).cycle().skip(self.member + 1) {
-            sleep(COMPARISON_INTERVAL).await;
+            self.environment.sleep_until_tick(COMPARISON_INTERVAL).await;
             if !self.is_serving() {
                 continue;
             }

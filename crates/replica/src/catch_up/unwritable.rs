@@ -13,7 +13,7 @@ use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::replica::Replica;
 
@@ -35,7 +35,7 @@ impl Replica {
         let worker = self.workers.register_worker(WORKER_NAME);
         let (mut marked_digests, mut pass_duration) = (None, Duration::ZERO);
         for peer in (0..SET_SIZE).filter(|&peer| peer != self.member).cycle() {
-            sleep(PASS_INTERVAL + pass_duration).await;
+            self.environment.sleep_until_tick(PASS_INTERVAL + pass_duration).await;
             let started_at = Instant::now();
             if self.update_backlog(|it| it.has_refused_changes) {
                 let pass = self.mark_missed_commits(peer, marked_digests.as_ref());

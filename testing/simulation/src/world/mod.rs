@@ -30,8 +30,8 @@ use barrow_runtime::Environment;
 use barrow_set_client::ClusterOptions;
 use barrow_types::version::{NEWEST_VERSION, NodeVersions, OLDEST_VERSION};
 use barrow_types::{
-    Limit,    DiskId, MemberIndex, Membership, NodeId, ObjectKey, RegisterId, SetId, Timestamp, UploadId,
-    WRITE_QUORUM,
+    DiskId, Limit, MemberIndex, Membership, NodeId, ObjectKey, RegisterId, SetId, Timestamp,
+    UploadId, WRITE_QUORUM,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
