@@ -4,3 +4,75 @@
 
 One machine can run one set at full size, or many sets without load. It cannot show whether 36 gateways, 174 sets and 2,000 clients keep the
 goodput and the holders of one set, nor what the last machines wait for. That needs 36 storage hosts and enough client hosts.
+
+## The site
+
+[`tools/site`](../tools/site/README.md) has the commands. The counts are at full size, and the bytes are a 64th of it.
+
+| | Full size | Here |
+|---|---|---|
+| Nodes, disks, sets, spares, racks | 36, 2,088, 174, 72, 12 | The same |
+| Clients | 2,000 with 16 parts in flight and 3 attempts, through HAProxy, with TLS and object lock | The same, on 20 hosts. Their links are equal, unlike the target's |
+| Parts; a disk at the peak; hints of a node | 64 MiB; 78 MB/s; 4 GiB | 1 MiB; 1.22 MB/s; 64 MiB. A shard thus takes 107 ms, as at full size |
+| Parts of a master | 300 to 3,000 | 16 to 160, or 24 to 72 in the steady state. Create, Complete and the tail therefore weigh 20 times too much |
+| Disks | Hard disks | Capped directories on tmpfs, which do not seek |
+| Faults | | A lost node, 10 dead disks, 20 at 1/78 of their speed, 20 sets in which such a disk changes every 20 to 30 s, and 3% of shard writes 3 s late |
+
+Nodes are virtual machines with 6 vCPUs, and client hosts have 3. Their network is tunnelled through those vCPUs, and their speeds differ by up to a factor of 2.
+The hypervisor took 4 to 56% of a node's CPU time, and 23 to 55% on the three client hosts that we checked. Each figure is from one run.
+
+**The limit** is the bytes of all masters over 174 sets x 8 data shards x 1.22 MB/s. A set with up to 3 bad disks allows as much as a healthy one, and a
+moving fault allows 92% of that. Readers use another 2%. Neither is subtracted.
+
+## Before this release's speed work
+
+The build has the first version of hints and the disk scheduler, and 32 permits. Each client starts one master at second 0: 185 GB in all. All 2,000 masters were verified.
+
+**It took 247 s. The limit is 109 s**, or 150 s for the set that got the most bytes.
+
+| Second in which had finished | Half | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Clients: Create | 2 | 3 | 7 | 4 s |
+| Clients: all parts | 126 | 160 | 202 | 42 s |
+| Clients: Complete | 128 | 161 | 247 | 86 s |
+| Sets | 160 | 170 | 247 | 77 s |
+
+| Request, with retries | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create | 1.1 s | 4.1 s | 6.7 s |
+| Part | 19 s | 44 s | 62 s |
+| Complete | 0.7 s | 46 s | 71 s |
+| Range read of 1 MiB | 0.5 s | 10 s | 47 s |
+
+| Up to second 161, mean of the 35 nodes | Measured | From |
+|---|---|---|
+| Computing | 1.5 of 6 cores, or 46 ms and 150 calls for each part. The hosts were idle for 39% of the time, and the worst for 17% | The process's and the host's CPU time |
+| Sending | 54 MB/s sent and 85 MB/s received | The interface's counters |
+| On disk | 68% of the sets' roofline. 17% of the disks had nothing queued | Acknowledged bytes, and samples of each disk's backlog |
+| A part waits for a permit | 18.2 of its 19.2 s. 31 of 32 permits were in use | Admission's histogram |
+| A part holds its permit | 1.0 s, for 0.11 s of writing on each disk | The difference |
+
+**Why the last were last.** 16 of the last 18 sets had a moving fault. They had hardly more work than the others, 114 s against 108 s. Their masters lacked 9 common
+holders, and their longest Completes rebuilt shards for 38 to 48 s on average. Hints did not help: a node created 20 a second, delivered 1.4 and evicted 16.5. The lost node and
+the lasting faults kept every gateway's budget full. 6% of the masters were published with 9 holders.
+
+### The same build with 160 permits, in the steady state
+
+The machines mostly waited for permits, so we raised those to find the next limit. No master of 6,228 failed.
+
+| Sets | Count | Of their roofline | Longest Complete, mean of the sets |
+|---|---|---|---|
+| Without a fault of their own | 85 | 91% | 6 s |
+| With a dead disk, a slow one or both | 69 | 89 to 95% | 7 s |
+| With a moving fault | 20 | 63 to 65% | 55 s |
+| All | 174 | 89% | |
+
+The permits then only lengthen the disks' queues, to 2.6 s. A part holds its permit for 3.9 s, and is requeued 0.45 times. A range read takes 3.8 s, and the slowest 1% take 20 s.
+A node has 1,750 threads and 4,100 connections to its peers, and opens 72 more each second. 9% of the masters had 9 holders.
+
+### What to change, largest first
+
+1. **Hints that will be delivered must survive beside lasting faults.** That is the whole tail, and 3 points of the steady state. One set with one fault, as in [our benchmarks](handoff.md), hides it.
+2. **Permits must follow the disks, and the disks' queues must stay short without polling.** That is 21 points.
+3. **Sets get unequal bytes**, because a master's size is unknown at Create. With 11.5 masters each, the largest has 1.38 times the mean. Only a job with a common start shows that, and
+   removing it needs masters that span sets.
