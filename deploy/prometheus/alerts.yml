@@ -244,6 +244,25 @@ groups:
         annotations:
           summary: "A bucket uses {{ $value | humanizePercentage }} of its quota; `barrow admin usage` names it"
           runbook: docs/quotas.md
+      - alert: BarrowEventsDelayed
+        expr: max by (target) (barrow_events_backlog_age_seconds) >= 300
+        labels: { severity: warning }
+        annotations:
+          summary: "An event has waited {{ $value | humanizeDuration }} for the webhook {{ $labels.target }}; `barrow admin status` shows why"
+          runbook: docs/events.md#guarantees
+      - alert: BarrowReplicationDelayed
+        expr: max by (target) (barrow_replication_backlog_age_seconds) >= 4 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "A version has waited {{ $value | humanizeDuration }} for the remote {{ $labels.target }}; `barrow admin status` shows why"
+          runbook: docs/replication.md#what-is-copied
+      - alert: BarrowReplicationFailing
+        expr: sum by (target) (increase(barrow_delivery_failures_total{kind="remote"}[5m])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Copies to the remote {{ $labels.target }} keep failing; `barrow admin status` shows why"
+          runbook: docs/replication.md#what-is-copied
       - alert: BarrowClockDiffers
         expr: barrow_clock_offset_seconds != 0
         for: 5m

@@ -4,13 +4,14 @@ import json
 import os
 import random
 import re
+import signal
 import socket
 import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -60,9 +61,48 @@ class Cluster:
         connection.close()
         return response.status, body
 
+    def run_admin(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+        command = [get_binary(), "admin", *arguments, "--config", self.description["config"]]
+        return subprocess.run(
+            command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False
+        )
+
+    def read_status(self) -> dict[str, Any]:
+        return json.loads(self.run_admin("status", "--json").stdout)
+
+    def add_settings(self, settings: list[str]) -> None:
+        """Reloads the nodes with `settings`, each `KEY=TEXT` in a section that is still absent."""
+        path = Path(self.description["config"])
+        lines = [f'{key} = "{text}"\n' for key, text in (it.split("=", 1) for it in settings)]
+        path.write_text("".join(lines) + path.read_text())
+        nodes = [replace(self, endpoint=node["endpoint"]) for node in self.description["nodes"]]
+        for node in self.description["nodes"]:
+            os.kill(node["pid"], signal.SIGHUP)
+        wait_until(lambda: all(node.has_reloaded() for node in nodes))
+
+    def has_reloaded(self) -> bool:
+        return b"barrow_config_reload_failed 0" in self.send_request("GET", "/_barrow/metrics")[1]
+
+    @contextmanager
+    def restart_all_nodes(self) -> Iterator[None]:
+        """Kills every node, and runs it again until the end of the block."""
+        nodes = self.description["nodes"]
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(Path(f"/proc/{node['pid']}").exists() for node in nodes))
+        with ExitStack() as stack:
+            for node in nodes:
+                stack.callback(stack.enter_context(subprocess.Popen(node["command"])).kill)
+            wait_until(lambda: self.run_admin("status").returncode == 0)
+            yield
+
     def sum_metric(self, name: str) -> float:
         text = self.send_request("GET", "/_barrow/metrics")[1].decode()
         return sum(map(float, re.findall(rf"^{name}\b.* (\S+)$", text, re.MULTILINE)))
+
+
+def get_binary() -> str:
+    return os.environ.get("BARROW_BIN", str(DEFAULT_BINARY))
 
 
 @contextmanager
@@ -74,7 +114,7 @@ def run_cluster(
     spares_per_node: int = 0,
 ) -> Iterator[Cluster]:
     with TemporaryDirectory(prefix="barrow-clients-") as directory:
-        command = [os.environ.get("BARROW_BIN", str(DEFAULT_BINARY)), "cluster", "up"]
+        command = [get_binary(), "cluster", "up"]
         command += [f"--dir={directory}", f"--base-port={find_base_port(2 * node_count)}"]
         command += [f"--nodes={node_count}"]
         command += [f"--disks-per-node={disks_per_node}"] if disks_per_node else []

@@ -170,3 +170,21 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
         exp_samples: [{ labels: '{alertname="BarrowSetAtWriteQuorum"}', value: 1 }]
+
+  - name: a target that is down raises its alerts, and a short outage none
+    interval: 1m
+    input_series:
+      - { series: 'barrow_objects{live_holders="12"}', values: 1x300 }
+      - { series: 'barrow_events_backlog_age_seconds{set="0",target="pipeline"}', values: 0+60x300 }
+      - { series: 'barrow_replication_backlog_age_seconds{set="0",target="dr"}', values: 0+60x300 }
+      - { series: 'barrow_delivery_failures_total{kind="remote",target="dr"}', values: 0+9x300 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 250m
+        exp_samples:
+          - { labels: '{alertname="BarrowEventsDelayed"}', value: 1 }
+          - { labels: '{alertname="BarrowReplicationDelayed"}', value: 1 }
+          - { labels: '{alertname="BarrowReplicationFailing"}', value: 1 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use tokio::sync::Notify;
@@ -37,6 +37,13 @@ pub(crate) struct BodySignals {
 }
 
 impl BodySignals {
+    /// Stock clients send the body anyway when the server stays silent for `continue_timeout`.
+    async fn wait_for_continue(&self, continue_timeout: Option<Duration>) {
+        if let Some(duration) = continue_timeout {
+            _ = timeout(duration, self.continue_received.notified()).await;
+        }
+    }
+
     /// Returns once the connection has taken no chunk for `duration`.
     pub async fn wait_until_idle(&self, duration: Duration) {
         while timeout(duration, self.chunk_sent.notified()).await.is_ok() {}
@@ -57,6 +64,18 @@ pub(crate) fn build_body(
     StreamBody::new(frames.fuse().boxed())
 }
 
+pub(crate) fn build_streaming_body(
+    chunks: BoxStream<'static, io::Result<Bytes>>,
+    continue_timeout: Option<Duration>,
+    signals: Arc<BodySignals>,
+) -> RequestBody {
+    let frames = async move {
+        signals.wait_for_continue(continue_timeout).await;
+        chunks.inspect(move |_| signals.chunk_sent.notify_one()).map_ok(Frame::data)
+    };
+    StreamBody::new(frames.flatten_stream().boxed())
+}
+
 struct BodySender {
     chunks: Chunks,
     /// The rest of a chunk that a fault has split.
@@ -69,10 +88,7 @@ struct BodySender {
 
 impl BodySender {
     async fn take_chunk(&mut self) -> Option<io::Result<Bytes>> {
-        if let Some(duration) = self.continue_timeout.take() {
-            // Stock clients send the body anyway when the server stays silent.
-            let _ = timeout(duration, self.signals.continue_received.notified()).await;
-        }
+        self.signals.wait_for_continue(self.continue_timeout.take()).await;
         if self.pending.is_empty() {
             self.pending = self.chunks.next()?;
         }

@@ -10,7 +10,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::body::{BodySignals, build_body};
+use crate::body::{BodySignals, RequestBody, build_body};
 use crate::connection::{ConnectionPool, build_tls_config};
 use crate::signing::sign_request;
 use crate::{ClientOptions, Endpoint, Error, Request, Response, Result, StreamingResponse};
@@ -116,7 +116,7 @@ impl Client {
     }
 
     /// Rotates through the endpoints as a load balancer does, and avoids `excluded` if it can.
-    fn select_pool(&self, excluded: &[&Endpoint]) -> &Arc<ConnectionPool> {
+    pub(crate) fn select_pool(&self, excluded: &[&Endpoint]) -> &Arc<ConnectionPool> {
         let take_next_pool =
             || &self.pools[self.next_pool_index.fetch_add(1, Ordering::Relaxed) % self.pools.len()];
         std::iter::repeat_with(take_next_pool)
@@ -133,9 +133,20 @@ impl Client {
         let options = &*self.options;
         let signals = Arc::new(BodySignals::default());
         let continue_timeout = request.expects_continue.then_some(options.continue_timeout);
-        let mut message = sign_request(request, &pool.endpoint, options).await?.map(|chunks| {
+        let message = sign_request(request, &pool.endpoint, options).await?.map(|chunks| {
             build_body(chunks, continue_timeout, request.body_fault.clone(), signals.clone())
         });
+        self.send_message(pool, message, signals).await
+    }
+
+    /// `signals` are those of the body of `message`.
+    pub(crate) async fn send_message(
+        &self,
+        pool: &Arc<ConnectionPool>,
+        mut message: http::Request<RequestBody>,
+        signals: Arc<BodySignals>,
+    ) -> Result<StreamingResponse> {
+        let options = &*self.options;
         let callback_signals = signals.clone();
         hyper::ext::on_informational(&mut message, move |response| {
             if response.status() == StatusCode::CONTINUE {

@@ -19,6 +19,7 @@ mod payload_mode;
 mod request;
 mod response;
 mod signing;
+mod streams;
 mod versions;
 
 pub use barrow_signature::Credentials;

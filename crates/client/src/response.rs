@@ -49,7 +49,7 @@ impl Response {
     }
 
     /// Returns the error that the body describes. Complete can send one under status 200.
-    pub(crate) fn parse_error(&self) -> Option<Error> {
+    pub fn parse_error(&self) -> Option<Error> {
         let ErrorDocument { code, message } = self.parse_xml().ok()?;
         Some(Error::Service { status: self.status, code, message })
     }

@@ -115,14 +115,23 @@ impl AccessKey {
     fn list_grants(&self, bucket: &str) -> impl Iterator<Item = (&str, Right)> {
         self.buckets.iter().flat_map(move |(pattern, rights)| {
             let (bucket_pattern, key_pattern) = pattern.split_once('/').unwrap_or((pattern, "*"));
-            let is_match = match bucket_pattern.strip_suffix('*') {
-                Some(prefix) => bucket.starts_with(prefix),
-                None => bucket == bucket_pattern,
-            };
+            let is_match = matches_bucket_pattern(bucket_pattern, bucket);
             let key_prefix =
                 key_pattern.strip_suffix('*').filter(|_| is_match && bucket != EXPORT_BUCKET);
             rights.iter().filter_map(move |&right| Some((key_prefix?, right)))
         })
+    }
+}
+
+/// A `pattern` that ends in `*` is a prefix.
+pub fn matches_bucket_pattern(pattern: &str, bucket: &str) -> bool {
+    pattern.strip_suffix('*').map_or(bucket == pattern, |prefix| bucket.starts_with(prefix))
+}
+
+pub(crate) fn check_bucket_pattern(setting: &str, pattern: &str) -> Result<(), InvalidValue> {
+    match pattern {
+        "*" => Ok(()),
+        _ => check_identifier(setting, pattern.strip_suffix('*').unwrap_or(pattern)),
     }
 }
 
@@ -172,11 +181,7 @@ fn check_pattern(
         (Some(_), Some(right)) => {
             format!("has a key prefix, but the {right} right applies to a whole bucket")
         }
-        _ if bucket_pattern == "*" => return Ok(()),
-        _ => {
-            let name = bucket_pattern.strip_suffix('*').unwrap_or(bucket_pattern);
-            return check_identifier(setting, name);
-        }
+        _ => return check_bucket_pattern(setting, bucket_pattern),
     };
     Err(InvalidValue::new(setting, pattern, reason))
 }

@@ -75,12 +75,23 @@ pub(crate) enum SecretSource {
 impl SecretSource {
     /// Reads the secret without surrounding whitespace. `key` names this source in the error.
     pub(crate) fn read_secret(&self, key: &str) -> Result<Secret, InvalidValue> {
+        self.create_secret(key, self.read_text(key)?.trim())
+    }
+
+    /// Like [`Self::read_secret`], for a secret whose length another system decides.
+    pub(crate) fn read_foreign_secret(&self, key: &str) -> Result<Secret, InvalidValue> {
+        match self.read_text(key)?.trim() {
+            "" => Err(InvalidValue::new(key, self, "the secret is empty")),
+            value => Ok(Secret::new(value)),
+        }
+    }
+
+    fn read_text(&self, key: &str) -> Result<String, InvalidValue> {
         let text = match self {
             Self::File(path) => read_text_file(path).map_err(|error| error.to_string()),
             Self::Env(name) => env::var(name).map_err(|_| "the variable is not set".to_owned()),
         };
-        let text = text.map_err(|reason| InvalidValue::new(key, self, reason))?;
-        self.create_secret(key, text.trim())
+        text.map_err(|reason| InvalidValue::new(key, self, reason))
     }
 
     /// Reads one or two secrets. An empty line separates them, because one secret may have several

@@ -173,6 +173,8 @@ fn the_reference_documents_every_key() {
         keys
     };
     for section in list_keys("") {
+        let is_named = ["webhooks", "remotes"].contains(&section.as_str());
+        let section = if is_named { section + ".NAME" } else { section };
         let is_list = ["nodes", "access_keys"].contains(&section.as_str());
         let header = if is_list { format!("[[{section}]]") } else { format!("[{section}]") };
         for key in list_keys(&header) {

@@ -5,6 +5,7 @@
 //! the deterministic simulation. `routes` lists every message with its handler.
 
 mod clocks;
+mod delivery;
 mod expansion;
 #[cfg(test)]
 mod golden;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use barrow_config::ConfigSummary;
+use barrow_delivery::Delivery;
 use barrow_disk::{DiskError, DiskResult, Label, Volume};
 use barrow_gateway::Gateway;
 use barrow_maintenance::{Administration, MaintainedReplica};
@@ -19,6 +20,7 @@ use crate::state_file::RetirementsFile;
 pub struct Node {
     pub cluster: Arc<Cluster>,
     pub gateway: Arc<Gateway>,
+    pub delivery: Arc<Delivery>,
     pub administration: Arc<Administration>,
     /// What this node tells others about the configuration that it runs with.
     pub config_summary: Mutex<ConfigSummary>,
@@ -46,6 +48,7 @@ impl Node {
         Arc::new(Self {
             retirements_file: RetirementsFile::new(cluster.clone(), state_volume),
             cluster,
+            delivery: Arc::new(Delivery::new(gateway.clone())),
             gateway,
             administration: Arc::new(administration),
             config_summary: Mutex::default(),

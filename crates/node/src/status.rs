@@ -25,7 +25,7 @@ impl Node {
                 .filter_map(|slot| self.cluster.find_latest_generation(slot.get_role()?.set))
                 .filter_map(|set| set.get_uncounted_seconds())
                 .max_by_key(|seconds| seconds.unsigned_abs()),
-            delivery_failures: Vec::new(),
+            delivery_failures: self.delivery.list_failures(),
             workers: self.cluster.workers.list_statuses(),
         }
     }

@@ -34,6 +34,7 @@ impl Node {
                 slot.run_life_cycle(create_opening, || administration.run_spare(&slot)).await;
             });
         }
+        self.start_delivery_tasks();
         let environment = &self.cluster.environment;
         environment.spawn_task(watch_map(self.clone()));
         environment.spawn_task(self.retirements_file.clone().run_updates());

@@ -20,6 +20,7 @@
 //! `audit` collects what a request did, and emits its line of the audit log.
 //! `unsent_documents` bounds the memory of large responses.
 //! `withdrawal` fails the health check of a node that is far slower than its peers.
+//! `outbound` has the HTTP clients of webhooks and remotes.
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
 mod admin_handler;
@@ -35,6 +36,7 @@ mod http_server;
 mod isolation;
 mod operation;
 mod operations;
+mod outbound;
 mod payload;
 mod pool_permit;
 mod pools;
@@ -56,6 +58,7 @@ mod withdrawal;
 
 pub use admin_handler::{AdminAccess, AdminHandler, QuorumRequirement};
 pub use error::{ErrorCode, Result, S3Error};
+pub use outbound::create_targets;
 pub use payload::chunked;
 pub use protocol::target::check_bucket_name;
 pub use protocol::versions::parse_version_id;

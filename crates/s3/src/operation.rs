@@ -19,6 +19,11 @@ pub(crate) enum Operation {
     GetBucketLifecycle,
     PutBucketLifecycle,
     DeleteBucketLifecycle,
+    GetBucketNotificationConfiguration,
+    PutBucketNotificationConfiguration,
+    GetBucketReplication,
+    PutBucketReplication,
+    DeleteBucketReplication,
     GetBucketAcl,
     PutBucketAcl,
     GetStoredSetting(StoredSetting),
@@ -106,12 +111,17 @@ impl Operation {
             | GetBucketAcl
             | GetObjectLockConfiguration
             | GetBucketLifecycle
+            | GetBucketNotificationConfiguration
+            | GetBucketReplication
             | GetStoredSetting(_)
             | GetBucketSetting(_) => None,
             PutBucketVersioning
             | PutObjectLockConfiguration
             | PutBucketLifecycle
             | DeleteBucketLifecycle
+            | PutBucketNotificationConfiguration
+            | PutBucketReplication
+            | DeleteBucketReplication
             | PutBucketAcl
             | PutStoredSetting(_)
             | DeleteStoredSetting(_)
@@ -145,7 +155,10 @@ impl Operation {
     pub fn needs_whole_bucket(self) -> bool {
         matches!(
             self,
-            GetBucketLifecycle | GetStoredSetting(StoredSetting::Cors | StoredSetting::Tags)
+            GetBucketLifecycle
+                | GetBucketNotificationConfiguration
+                | GetBucketReplication
+                | GetStoredSetting(StoredSetting::Cors | StoredSetting::Tags)
         )
     }
 

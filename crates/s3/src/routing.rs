@@ -81,10 +81,8 @@ const FIXED_SETTINGS: &[(&str, FixedSetting)] = {
         ),
         ("encryption", Absent(ServerSideEncryptionConfigurationNotFoundError)),
         ("logging", Default { root: "BucketLoggingStatus", element: None }),
-        ("notification", Default { root: "NotificationConfiguration", element: None }),
         ("policy", Absent(NoSuchBucketPolicy)),
         ("policyStatus", Default { root: "PolicyStatus", element: Some(("IsPublic", "false")) }),
-        ("replication", Absent(ReplicationConfigurationNotFoundError)),
         (
             "requestPayment",
             Default {
@@ -168,6 +166,11 @@ fn select_bucket_operation(
         ("GET", Some("lifecycle")) => GetBucketLifecycle,
         ("PUT", Some("lifecycle")) => PutBucketLifecycle,
         ("DELETE", Some("lifecycle")) => DeleteBucketLifecycle,
+        ("GET", Some("notification")) => GetBucketNotificationConfiguration,
+        ("PUT", Some("notification")) => PutBucketNotificationConfiguration,
+        ("GET", Some("replication")) => GetBucketReplication,
+        ("PUT", Some("replication")) => PutBucketReplication,
+        ("DELETE", Some("replication")) => DeleteBucketReplication,
         ("GET", Some("acl")) => GetBucketAcl,
         ("PUT", Some("acl")) => PutBucketAcl,
         (method, Some(name)) => return select_setting_operation(method, name),

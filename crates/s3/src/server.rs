@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use barrow_admission::Admission;
 use barrow_config::{AccessKey, S3Config};
+use barrow_delivery::Delivery;
 use barrow_gateway::Gateway;
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
@@ -29,6 +30,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct ServerOptions {
     pub gateway: Arc<Gateway>,
+    pub delivery: Arc<Delivery>,
     pub config: S3Config,
     /// Each new connection uses the latest value. `None` serves plain HTTP.
     pub tls: watch::Receiver<Option<Arc<rustls::ServerConfig>>>,
@@ -57,7 +59,8 @@ pub fn bind_listener(address: SocketAddr, config: &S3Config) -> io::Result<TcpLi
 
 /// Serves `listener` until `shutdown`, and returns when the requests in progress have finished.
 pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: CancellationToken) {
-    let ServerOptions { gateway, config, tls, access_keys, admission, admin, downloads } = options;
+    let ServerOptions { gateway, delivery, config, tls, access_keys, admission, admin, downloads } =
+        options;
     let (pools, isolation) = (Pools::new(admission.clone()), Arc::<IsolationMonitor>::default());
     let load_monitor = monitor_load(gateway.clone(), admission.clone());
     let _load_monitor = AbortOnDropHandle::new(tokio::spawn(load_monitor));
@@ -67,6 +70,7 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let tasks = TaskTracker::new();
     let service = Arc::new(Service {
         gateway,
+        delivery,
         config,
         has_tls: tls.borrow().is_some(),
         cors_rules: Default::default(),

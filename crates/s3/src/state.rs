@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use barrow_config::{AccessKey, S3Config};
+use barrow_delivery::Delivery;
 use barrow_gateway::Gateway;
 use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
@@ -15,6 +16,7 @@ use crate::pools::Pools;
 /// What all requests of a node share.
 pub(crate) struct Service {
     pub gateway: Arc<Gateway>,
+    pub delivery: Arc<Delivery>,
     pub config: S3Config,
     pub has_tls: bool,
     pub cors_rules: KnownCorsRules,

@@ -11,7 +11,8 @@ use barrow_admin::calls::{GatewayStatus, GetClusterStatus, GetNodeReport};
 use barrow_admission::AdmissionStatus;
 use barrow_disk::DiskState;
 use barrow_protocol::reports::{
-    ClusterStatus, DegradedObject, DiskStatus, Health, HolderHistogram, LoadStatus, MoveStatus,
+    ClusterStatus, DegradedObject, DeliveryBacklog, DiskStatus, Health, HolderHistogram,
+    LoadStatus, MoveStatus,
 };
 use barrow_protocol::usage::BucketUsages;
 use barrow_types::READ_QUORUM;
@@ -25,6 +26,7 @@ use super::output::{
     escape_name, format_bytes, format_fullness, print_report, summarize_first_lines,
     summarize_lines,
 };
+use super::problems::delivery::{describe_backlog, sum_backlogs};
 use super::problems::{Headline, Problem, Severity, create_headline, list_problems};
 use super::usage::{describe_buckets, sum_bucket_usages};
 
@@ -40,6 +42,8 @@ pub struct StatusReport {
     usable_free_bytes: u64,
     usable_bytes: u64,
     buckets: BucketUsages,
+    /// Of each webhook and remote that has one, over all sets.
+    delivery_backlogs: Vec<DeliveryBacklog>,
     /// The nodes whose S3 port answered.
     gateways: Vec<GatewayStatus>,
 }
@@ -69,6 +73,7 @@ pub async fn fetch_status(client: &AdminClient, call: &GetClusterStatus) -> Resu
     let headline = create_headline(cluster.health, &problems);
     let buckets = sum_bucket_usages(&cluster);
     Ok(StatusReport {
+        delivery_backlogs: sum_backlogs(&cluster),
         cluster,
         buckets,
         headline,
@@ -148,6 +153,9 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
     writeln!(output, "Repair   {}", describe_repair(cluster))?;
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
+    for backlog in &report.delivery_backlogs {
+        writeln!(output, "Outbox   {}: {}", backlog.target, describe_backlog(backlog))?;
+    }
     write_problems(output, &report.problems)?;
     let loads = list_set_loads(cluster);
     if !loads.is_empty() {

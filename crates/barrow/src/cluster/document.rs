@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use barrow_config::{DEFAULT_RPC_PORT, DEFAULT_S3_PORT, NodeConfig};
-use toml_edit::{Array, DocumentMut, Item, Table, Value, table, value};
+use toml_edit::{Array, DocumentMut, Item, Key, Table, TableLike, Value, value};
 
 pub const CLUSTER_SECRET_PATH: &str = "secrets/cluster.key";
 pub const ADMIN_SECRET_PATH: &str = "secrets/admin.key";
@@ -13,37 +13,42 @@ pub const ADMIN_SECRET_PATH: &str = "secrets/admin.key";
 /// The argument of `--set`.
 #[derive(Clone)]
 pub struct Setting {
-    section: String,
-    key: String,
+    /// The section, any nested tables, and the key.
+    path: Vec<Key>,
     value: Value,
 }
 
 impl Setting {
     pub fn new(section: &str, key: &str, value: impl Into<Value>) -> Self {
-        Self { section: section.to_owned(), key: key.to_owned(), value: value.into() }
+        Self { path: vec![section.into(), key.into()], value: value.into() }
     }
 
-    /// Parses `SECTION.KEY=VALUE`. A value that is not TOML, such as `64MiB`, is a string.
+    /// Parses `SECTION.KEY=VALUE`, where `KEY` may have dots. A value that is not TOML, such as
+    /// `64MiB`, is a string.
     pub fn parse_argument(text: &str) -> Result<Self> {
         const EXPECTED_FORM: &str = "expected SECTION.KEY=VALUE, such as admission.permits=64";
         let (name, value) = text.split_once('=').context(EXPECTED_FORM)?;
-        let (section, key) = name.trim().split_once('.').context(EXPECTED_FORM)?;
-        ensure!(!section.is_empty() && !key.is_empty(), EXPECTED_FORM);
-        let value = value.trim();
-        Ok(Self::new(section, key, value.parse::<Value>().unwrap_or_else(|_| value.into())))
+        let path = Key::parse(name.trim()).ok().filter(|path| path.len() >= 2);
+        let value = value.trim().parse::<Value>().unwrap_or_else(|_| value.trim().into());
+        Ok(Self { path: path.context(EXPECTED_FORM)?, value })
     }
 }
 
 pub fn apply_settings(document: &mut DocumentMut, settings: &[Setting]) -> Result<()> {
-    for setting in settings {
-        let section = document.entry(&setting.section).or_insert_with(table).as_table_like_mut();
-        let section = section.with_context(|| {
-            format!(
-                "--set cannot change {}.{}; edit the file instead",
-                setting.section, setting.key
-            )
-        })?;
-        section.insert(&setting.key, value(setting.value.clone()));
+    for Setting { path, value: new_value } in settings {
+        let (key, tables) = path.split_last().expect("a path has a section and a key");
+        let mut parent: &mut dyn TableLike = document.as_table_mut();
+        for name in tables {
+            let mut empty = Table::new();
+            empty.set_implicit(true);
+            parent = parent.entry(name).or_insert(empty.into()).as_table_like_mut().with_context(
+                || {
+                    let path = Vec::from_iter(path.iter().map(Key::get)).join(".");
+                    format!("--set cannot change {path}; edit the file instead")
+                },
+            )?;
+        }
+        parent.insert(key, value(new_value.clone()));
     }
     Ok(())
 }

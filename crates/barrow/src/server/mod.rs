@@ -47,7 +47,7 @@ use crate::signals::StopSignals;
 #[command(
     after_help = "SIGTERM and SIGINT stop the node once its requests have finished, which a slow \
                         download can delay for long; a second signal stops it at once. SIGHUP reloads the access keys, the cluster secret, the \
-                        certificates and the nodes' addresses, and \
+                        certificates, the webhooks and remotes and the nodes' addresses, and \
                         reopens s3.audit_file. BARROW_LOG sets the log level."
 )]
 pub struct ServerArguments {
@@ -115,6 +115,7 @@ pub async fn run_server(
         config: S3Config { max_connections, ..config.s3.clone() },
         tls: reloader.s3_tls.subscribe(),
         gateway: node.gateway.clone(),
+        delivery: node.delivery.clone(),
         access_keys: reloader.access_keys.subscribe(),
         admission,
         downloads: downloads.clone(),

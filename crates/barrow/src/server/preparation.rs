@@ -4,8 +4,9 @@
 use std::io;
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result};
-use barrow_config::{AccessKey, ClusterSecrets, Config, NodeConfig, TlsConfig};
+use anyhow::{Context, Result, anyhow};
+use barrow_config::{AccessKey, ClusterSecrets, Config, LoadedTargets, NodeConfig, TlsConfig};
+use barrow_delivery::Targets;
 use barrow_rpc::TlsIdentity;
 use barrow_types::NodeId;
 use tokio::net::TcpListener;
@@ -19,6 +20,7 @@ pub struct Credentials {
     pub access_keys: Vec<AccessKey>,
     pub secrets: ClusterSecrets,
     pub tls: Option<TlsIdentity>,
+    pub targets: (LoadedTargets, Targets),
 }
 
 pub struct Listeners {
@@ -54,7 +56,15 @@ pub fn load_credentials(config: &Config, node: NodeId) -> Result<Credentials> {
         access_keys: config.load_access_keys()?,
         secrets: config.load_cluster_secrets()?,
         tls: config.get_tls().map(load_identity).transpose()?,
+        targets: load_targets(config)?,
     })
+}
+
+/// Returns the webhooks and remotes as they are configured, and their clients.
+pub fn load_targets(config: &Config) -> Result<(LoadedTargets, Targets)> {
+    let loaded = config.load_targets()?;
+    let targets = barrow_s3::create_targets(&loaded, &config.s3.region);
+    Ok((loaded, targets.map_err(|error| anyhow!("{}: {error}", config.path.display()))?))
 }
 
 /// Fails unless the other nodes would accept the certificate of `node` now.

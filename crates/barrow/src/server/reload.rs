@@ -16,7 +16,9 @@ use tokio::task::spawn_blocking;
 use tracing::{error, info, warn};
 
 use super::credential_audit::{audit_initial_credentials, audit_reloaded_credentials};
-use super::preparation::{Credentials, find_node, is_port_in_use, load_tls_identity, prepare_node};
+use super::preparation::{
+    Credentials, find_node, is_port_in_use, load_targets, load_tls_identity, prepare_node,
+};
 use crate::certificate_expiry::list_expiries;
 use crate::cluster::check_extension;
 
@@ -82,6 +84,7 @@ impl Reloader {
             ),
             ("cluster secret", self.reload_secrets(new_config.as_ref().ok())),
             ("certificate", self.reload_certificate()),
+            ("webhooks and remotes", self.reload_targets(new_config.as_ref().ok())),
         ];
         audit_reloaded_credentials(&old_credentials, &self.credentials);
         self.publish_credentials();
@@ -139,6 +142,14 @@ impl Reloader {
         Ok(())
     }
 
+    /// An invalid file is reported with the access keys.
+    fn reload_targets(&mut self, new_config: Option<&Config>) -> Result<()> {
+        if let Some(config) = new_config {
+            self.credentials.targets = load_targets(config)?;
+        }
+        Ok(())
+    }
+
     fn reload_certificate(&mut self) -> Result<()> {
         if let Some(tls) = self.config.get_tls() {
             let node = self.config.get_node(self.node.cluster.node);
@@ -165,8 +176,11 @@ impl Reloader {
     }
 
     fn publish_credentials(&self) {
-        let Credentials { access_keys, secrets, tls } = self.credentials.clone();
+        let Credentials { access_keys, secrets, tls, targets: (loaded, targets) } =
+            self.credentials.clone();
         let mut summary = self.config.create_summary(&access_keys, &secrets);
+        summary.sections.insert("webhooks and remotes".to_owned(), loaded.compute_digest(&secrets));
+        self.node.delivery.set_targets(targets);
         if let Some(identity) = &tls {
             let authorities: BTreeSet<_> = identity.authorities.iter().map(|it| &it[..]).collect();
             let digest = SectionDigest::from_bytes(Vec::from_iter(authorities).concat());

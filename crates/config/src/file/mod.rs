@@ -3,6 +3,7 @@
 mod summary;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -44,6 +45,10 @@ struct ConfigFile {
     garbage: GarbageConfig,
     #[serde(default)]
     storage: StorageConfig,
+    #[serde(default)]
+    webhooks: BTreeMap<String, WebhookConfig>,
+    #[serde(default)]
+    remotes: BTreeMap<String, RemoteConfig>,
 }
 
 const REMOVED_KEYS: [&str; 5] = [
@@ -100,6 +105,13 @@ impl ConfigFile {
         Ok(epochs)
     }
 
+    fn take_targets(&mut self, base_directory: &Path) -> Result<TargetsConfig, InvalidValue> {
+        let mut targets =
+            TargetsConfig { webhooks: take(&mut self.webhooks), remotes: take(&mut self.remotes) };
+        targets.list_paths_mut().for_each(|path| *path = base_directory.join(&path));
+        targets.validate_values().map(|()| targets)
+    }
+
     fn resolve_paths(&mut self, base_directory: &Path) {
         let key_secrets = self.access_keys.iter_mut().filter_map(|key| key.secret.get_path_mut());
         let secrets = key_secrets.chain(self.cluster.secret.get_path_mut());
@@ -143,6 +155,7 @@ pub struct Config {
     pub s3: S3Config,
     pub faults: FaultsConfig,
     pub store: StoreConfig,
+    targets: TargetsConfig,
     pub(crate) access_keys: Vec<AccessKeyConfig>,
     section_digests: BTreeMap<String, SectionDigest>,
 }
@@ -163,7 +176,9 @@ impl Config {
         let result = file.memory.validate_values(&file.admission, disk_counts.max().unwrap_or(0));
         result.map_err(|error| ConfigError::new(path, error))?;
         let section_digests = file.compute_section_digests(&document);
-        file.resolve_paths(path.parent().unwrap_or(path));
+        let base_directory = path.parent().unwrap_or(path);
+        file.resolve_paths(base_directory);
+        let targets = file.take_targets(base_directory).map_err(|it| ConfigError::new(path, it))?;
         let epochs = file.build_epochs().map_err(|kind| ConfigError::new(path, kind))?;
         let map = epochs[epochs.len() - 1].clone();
         let directories = map.list_nodes().zip(&file.nodes).flat_map(|(node, config)| {
@@ -193,6 +208,7 @@ impl Config {
                 storage,
                 disk_directories,
             },
+            targets,
             access_keys: file.access_keys,
             section_digests,
         })
@@ -270,6 +286,10 @@ impl Config {
     pub fn load_access_keys(&self) -> Result<Vec<AccessKey>, ConfigError> {
         let keys = self.access_keys.iter().enumerate().map(|(index, key)| key.load_key(index));
         keys.collect::<Result<_, _>>().map_err(|error| ConfigError::new(&self.path, error))
+    }
+
+    pub fn load_targets(&self) -> Result<LoadedTargets, ConfigError> {
+        self.targets.load_secrets().map_err(|error| ConfigError::new(&self.path, error))
     }
 
     /// Returns whether the key existed.

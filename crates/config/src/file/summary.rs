@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::{Config, ConfigFile};
-use crate::{AccessKey, ClusterSecrets, Secret};
+use crate::{AccessKey, ClusterSecrets, LoadedTargets, Secret};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConfigSummary {
@@ -32,6 +32,14 @@ impl ClusterSecrets {
         let text = format!("fingerprint {}", secret.expose_value());
         let [a, b, c, d, ..] = compute_keyed_digest(&self.current, &text);
         format!("{:08x}", u32::from_be_bytes([a, b, c, d]))
+    }
+}
+
+impl LoadedTargets {
+    /// The digest covers the secrets, so each of `cluster_secrets` keys it.
+    pub fn compute_digest(&self, cluster_secrets: &ClusterSecrets) -> SectionDigest {
+        let text = self.format_values();
+        SectionDigest(cluster_secrets.to_array().map(|key| compute_keyed_digest(key, &text)))
     }
 }
 

@@ -1,11 +1,13 @@
 //! Exports the summary of a set as metrics. Its coordinator does that, so that the sum over all
 //! nodes counts each object once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::messages::SummarizeSet;
-use barrow_protocol::reports::SetStatus;
+use barrow_protocol::records::{TargetKind, TargetName};
+use barrow_protocol::reports::{DeliveryBacklog, SetStatus};
 use barrow_protocol::usage::Usage;
 use barrow_set_client::Worker;
 use barrow_types::{MemberSet, SetId};
@@ -17,11 +19,39 @@ use crate::maintained::MaintainedReplica;
 const INTERVAL: Duration = Duration::from_secs(15);
 
 /// Resets the gauges of a set when it is dropped, also with the task of a disk that is closed.
-struct ExportedSet(SetId);
+struct ExportedSet {
+    set: SetId,
+    /// The targets whose backlog has series.
+    targets: BTreeSet<TargetName>,
+}
+
+impl ExportedSet {
+    fn export_status(&mut self, status: &SetStatus) {
+        export_set(status);
+        self.targets.extend(status.delivery_backlogs.iter().map(|it| it.target.clone()));
+        for target in &self.targets {
+            let backlog = status.delivery_backlogs.iter().find(|it| it.target == *target);
+            let get_value = |field: fn(&DeliveryBacklog) -> u64| backlog.map_or(0, field) as f64;
+            let labels = [("set", self.set.0.to_string()), ("target", target.name.clone())];
+            let (size, age) = match target.kind {
+                TargetKind::Webhook => (
+                    gauge!("barrow_events_backlog", &labels),
+                    gauge!("barrow_events_backlog_age_seconds", &labels),
+                ),
+                TargetKind::Remote => (
+                    gauge!("barrow_replication_backlog_bytes", &labels),
+                    gauge!("barrow_replication_backlog_age_seconds", &labels),
+                ),
+            };
+            size.set(get_value(|it| it.event_count + it.bytes));
+            age.set(get_value(|it| it.age_seconds));
+        }
+    }
+}
 
 impl Drop for ExportedSet {
     fn drop(&mut self) {
-        export_set(&SetStatus { set: self.0.0, ..SetStatus::default() });
+        self.export_status(&SetStatus { set: self.set.0, ..SetStatus::default() });
     }
 }
 
@@ -31,8 +61,8 @@ pub(crate) async fn export_set_gauges(replica: Arc<MaintainedReplica>) {
         sleep(INTERVAL / 2 + replica.environment.generate_jitter(INTERVAL)).await;
         match worker.track_run(summarize_if_coordinator(&replica, &worker)).await.flatten() {
             Some(status) => {
-                exported.get_or_insert_with(|| ExportedSet(replica.set.id));
-                export_set(&status);
+                let create_set = || ExportedSet { set: replica.set.id, targets: BTreeSet::new() };
+                exported.get_or_insert_with(create_set).export_status(&status);
             }
             None => exported = None,
         }

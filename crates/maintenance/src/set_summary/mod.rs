@@ -15,6 +15,7 @@ mod usage;
 use std::sync::Arc;
 use std::time::Duration;
 
+use barrow_delivery::read_backlogs;
 use barrow_disk::{DiskResult, Space};
 use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{SetSummary, SummarizeSet};
@@ -73,6 +74,7 @@ impl MaintainedReplica {
         self.exclude_suspects(&mut scan, &suspects).await?;
         let status = SetStatus {
             has_answered: true,
+            delivery_backlogs: read_backlogs(self).await?,
             may_omit_keys: !is_index_current,
             has_pending_checks: scan.audited - scan.checking - scan.unconfirmed != scan.live,
             load: describe_load(load, scan.least_space),

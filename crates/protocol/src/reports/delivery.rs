@@ -1,5 +1,7 @@
 //! What status shows of webhooks and remotes.
 
+use std::ops::AddAssign;
+
 use serde::{Deserialize, Serialize};
 
 use crate::records::TargetName;
@@ -18,6 +20,15 @@ pub struct DeliveryBacklog {
     pub age_seconds: u64,
 }
 
+impl AddAssign<&Self> for DeliveryBacklog {
+    fn add_assign(&mut self, other: &Self) {
+        self.key_count += other.key_count;
+        self.event_count += other.event_count;
+        self.bytes += other.bytes;
+        self.age_seconds = self.age_seconds.max(other.age_seconds);
+    }
+}
+
 /// Why the latest deliveries of one node to one webhook or remote have failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeliveryFailure {
@@ -26,4 +37,5 @@ pub struct DeliveryFailure {
     /// `bucket/key`.
     pub key: String,
     pub error: String,
+    pub age_seconds: u64,
 }

@@ -8,6 +8,7 @@ use barrow_signature::{
     ALGORITHM, CanonicalRequest, ChunkSigner, Signature, Signer, format_timestamp, parse_timestamp,
     payload,
 };
+use http::Method;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName};
 
@@ -56,6 +57,12 @@ pub(super) fn verify_request(
     let signer = Signer::new(access_key.secret.expose_value(), region, claim.time);
     if signer.get_scope() != scope {
         return Err(create_scope_error());
+    }
+    // This request of MinIO's API repeats the parameter, and signs its values in another order.
+    if head.method == Method::GET && query.contains("events") {
+        return Err(ErrorCode::NotImplemented.with_message(
+            "ListenBucketNotification (mc watch) is not supported. Send events to a webhook instead.",
+        ));
     }
     check_signed_headers(&head.headers, query, claim.signed_headers)?;
     let headers = complete_signed_headers(&head.headers, query, claim.signed_headers)?;

@@ -22,7 +22,7 @@ use super::put::{WriteGuard, store_object};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operations::keep_alive::{Document, respond_detached, respond_with_keep_alive};
 use crate::payload::{UploadSource, VerifiedBody};
-use crate::protocol::attributes::parse_attributes;
+use crate::protocol::attributes::{REPLICA_HEADERS, parse_attributes};
 use crate::protocol::checksum::{ALGORITHM_HEADER, ChecksumFields, parse_algorithm_header};
 use crate::protocol::conditions::{
     ReadDecision, evaluate_read_conditions, format_etag, format_part_etag,
@@ -156,6 +156,7 @@ async fn copy_source(
     }
     if !replaces_headers {
         attributes.headers = source.info.attributes.headers.clone();
+        attributes.headers.retain(|name, _| !REPLICA_HEADERS.contains(&name.as_str()));
     }
     if !replaces_tags {
         attributes.tags = source.info.attributes.tags.clone();

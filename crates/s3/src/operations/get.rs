@@ -92,6 +92,8 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     if !object.attributes.tags.is_empty() {
         response.set_header("x-amz-tagging-count", object.attributes.tags.len());
     }
+    let replication_status = opened.replication_status.map(|status| status.get_name());
+    response.set_optional_header("x-amz-replication-status", replication_status);
     add_lock_headers(object.attributes.lock, &mut response);
     let range = range.unwrap_or(0..object.size);
     response.set_header(ACCEPT_RANGES, "bytes");

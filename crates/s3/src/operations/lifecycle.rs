@@ -1,23 +1,18 @@
 //! The lifecycle rules of a bucket. A rule with anything that would be ignored is refused.
 
-use std::collections::BTreeSet;
-
 use barrow_protocol::records::{BucketSettings, Expiration, LifecycleRule};
 use http::StatusCode;
 
+use super::rules::{MAX_RULE_COUNT, check_rule_ids, parse_filter_text, parse_rule_id};
 use super::settings::change_settings;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::payload::Payload;
 use crate::protocol::document::{Element, Field, parse_document};
-use crate::protocol::target::check_key_length;
 use crate::protocol::time::{format_iso_date, parse_deadline};
 use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_status, respond_with_xml};
 
-/// Every write reads its bucket's settings, so they must stay small.
-const MAX_RULE_COUNT: usize = 100;
-const MAX_ID_LENGTH: usize = 255;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// Terraform waits until a response has the value that it has requested.
 const TRANSITION_SIZE_HEADER: &str = "x-amz-transition-default-minimum-object-size";
@@ -68,13 +63,8 @@ fn parse_rules(document: &[u8]) -> Result<Vec<LifecycleRule>> {
     let [rules] = root.split_fields(["Rule"])?;
     let rules = rules.check_count(MAX_RULE_COUNT)?.iter().map(parse_rule);
     let rules: Vec<_> = rules.collect::<Result<_>>()?;
-    let mut ids = BTreeSet::new();
-    match rules.iter().find(|rule| rule.id.len() > MAX_ID_LENGTH || !ids.insert(&rule.id)) {
-        Some(LifecycleRule { id, .. }) => Err(ErrorCode::InvalidArgument.with_message(format!(
-            "The rule ID {id:?} must be unique and have at most {MAX_ID_LENGTH} bytes."
-        ))),
-        None => Ok(rules),
-    }
+    check_rule_ids(rules.iter().map(|rule| &rule.id))?;
+    Ok(rules)
 }
 
 fn parse_rule(element: &Element) -> Result<LifecycleRule> {
@@ -92,19 +82,15 @@ fn parse_rule(element: &Element) -> Result<LifecycleRule> {
     if filter.is_some() && prefix.is_some() {
         return Err(ErrorCode::MalformedXML.with_message("A rule has both Filter and Prefix."));
     }
-    let id = id.find_text()?.filter(|id| !id.is_empty());
     let rule = LifecycleRule {
-        id: id.map_or_else(|| format!("{:016x}", rand::random::<u64>()), str::to_owned),
+        id: parse_rule_id(id)?,
         is_enabled: status.get_choice([("Enabled", true), ("Disabled", false)])?,
-        prefix: filter.map_or(Ok(prefix), parse_filter)?.unwrap_or_default().to_owned(),
+        prefix: parse_filter_text(filter.map_or(Ok(prefix), parse_filter)?.unwrap_or_default())?,
         has_filter: prefix.is_none(),
         expiration: expiration.find_element()?.map(parse_expiration).transpose()?,
         noncurrent_days: find_days(noncurrent, "NoncurrentDays")?,
         incomplete_upload_days: find_days(incomplete, "DaysAfterInitiation")?,
     };
-    if !rule.prefix.is_empty() {
-        check_key_length(&rule.prefix)?;
-    }
     if rule.expiration.is_none() && rule.noncurrent_days.or(rule.incomplete_upload_days).is_none() {
         let message = format!("The rule {:?} has no action.", rule.id);
         return Err(ErrorCode::InvalidRequest.with_message(message));

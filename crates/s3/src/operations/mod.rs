@@ -11,15 +11,20 @@ mod keep_alive;
 mod lifecycle;
 mod list;
 mod multipart;
-mod object_lock;
+mod notification;
+pub(crate) mod object_lock;
 mod put;
+mod replication;
+mod rules;
 mod settings;
 mod tagging;
 mod versioning;
 
 use std::pin::pin;
 
+use barrow_gateway::run_with_change_source;
 use barrow_protocol::StoreError;
+use barrow_protocol::records::{ChangeSource, REPLICATION_REQUEST_HEADER};
 use barrow_set_client::run_with_deadline;
 
 use crate::error::Result;
@@ -41,7 +46,12 @@ pub(crate) async fn run_operation(
     }
     let (deadline, owner_watch) = (request.get_deadline(operation), request.watch_owner());
     let (gateway, key_id) = (request.get_gateway().clone(), request.access_key.id.clone());
+    let source = match request.head.headers.contains_key(REPLICATION_REQUEST_HEADER) {
+        true => ChangeSource::Replication,
+        false => ChangeSource::Client,
+    };
     let handler = pin!(call_handler(operation, request, payload));
+    let handler = run_with_change_source(source, handler);
     let handler = gateway.run_as_signer(Some(&key_id), handler);
     tokio::select! {
         biased;
@@ -69,6 +79,13 @@ async fn call_handler(
         GetBucketLifecycle => lifecycle::get_lifecycle(&request).await,
         PutBucketLifecycle => lifecycle::put_lifecycle(&request, payload).await,
         DeleteBucketLifecycle => lifecycle::delete_lifecycle(&request).await,
+        GetBucketNotificationConfiguration => notification::get_notification(&request).await,
+        PutBucketNotificationConfiguration => {
+            notification::put_notification(&request, payload).await
+        }
+        GetBucketReplication => replication::get_replication(&request).await,
+        PutBucketReplication => replication::put_replication(&request, payload).await,
+        DeleteBucketReplication => replication::delete_replication(&request).await,
         GetBucketAcl | GetObjectAcl => acl::get_acl(&request).await,
         PutBucketAcl | PutObjectAcl => acl::put_acl(&request, payload).await,
         GetStoredSetting(setting) => settings::get_setting(&request, setting).await,

@@ -18,9 +18,9 @@ use crate::protocol::xml::XmlWriter;
 use crate::request::Request;
 use crate::response::{Response, ResponseExt, respond_with_xml};
 
-const MODES: [(&str, RetentionMode); 2] =
+pub const MODES: [(&str, RetentionMode); 2] =
     [("GOVERNANCE", RetentionMode::Governance), ("COMPLIANCE", RetentionMode::Compliance)];
-const HOLD_STATES: [(&str, bool); 2] = [("ON", true), ("OFF", false)];
+pub const HOLD_STATES: [(&str, bool); 2] = [("ON", true), ("OFF", false)];
 const MAX_RETENTION_YEARS: i64 = 100;
 
 pub async fn get_configuration(request: &Request) -> Result<Response> {
@@ -82,10 +82,14 @@ fn parse_default_retention(rule: &Element) -> Result<DefaultRetention> {
 
 pub async fn get_retention(request: &Request) -> Result<Response> {
     let retention = read_lock(request, |lock| lock.retention).await?;
+    Ok(respond_with_xml(format_retention(Some(retention))))
+}
+
+pub fn format_retention(retention: Option<Retention>) -> XmlWriter {
     let mut xml = XmlWriter::new("Retention");
-    xml.add_element("Mode", get_choice_name(MODES, retention.mode));
-    xml.add_element("RetainUntilDate", format_precise_date(retention.until));
-    Ok(respond_with_xml(xml))
+    xml.add_optional("Mode", retention.map(|it| get_choice_name(MODES, it.mode)));
+    xml.add_optional("RetainUntilDate", retention.map(|it| format_precise_date(it.until)));
+    xml
 }
 
 /// An empty document removes the retention.
@@ -102,9 +106,13 @@ pub async fn put_retention(request: &Request, payload: Payload) -> Result<Respon
 
 pub async fn get_legal_hold(request: &Request) -> Result<Response> {
     let is_held = read_lock(request, |lock| lock.legal_hold).await?;
+    Ok(respond_with_xml(format_legal_hold(is_held)))
+}
+
+pub fn format_legal_hold(is_held: bool) -> XmlWriter {
     let mut xml = XmlWriter::new("LegalHold");
     xml.add_element("Status", get_choice_name(HOLD_STATES, is_held));
-    Ok(respond_with_xml(xml))
+    xml
 }
 
 pub async fn put_legal_hold(request: &Request, payload: Payload) -> Result<Response> {

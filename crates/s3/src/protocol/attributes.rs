@@ -2,6 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use barrow_protocol::records::{
+    REPLICATION_REQUEST_HEADER, SOURCE_DATE_HEADER, SOURCE_VERSION_HEADER,
+};
 use barrow_types::{ObjectAttributes, ObjectLock};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -23,6 +26,10 @@ pub const CONTENT_HEADERS: [&str; 6] = [
     "content-type",
     "expires",
 ];
+/// They make a version a replica. A tool that copies them to a new object must not.
+pub const REPLICA_HEADERS: [&str; 2] = [SOURCE_VERSION_HEADER, SOURCE_DATE_HEADER];
+/// The limit on the value of each of those. They do not count toward the other limits.
+const MAX_REPLICA_HEADER_SIZE: usize = 64;
 const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
 
 /// The limit on the names, without their prefix, and values of user metadata.
@@ -47,6 +54,14 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
             continue;
         }
         let mut value = headers.join_values(name);
+        if REPLICA_HEADERS.contains(&name) {
+            if headers.contains_key(REPLICATION_REQUEST_HEADER)
+                && value.len() <= MAX_REPLICA_HEADER_SIZE
+            {
+                stored.insert(name.to_owned(), value.into());
+            }
+            continue;
+        }
         if name == "content-encoding" {
             value = remove_transport_encoding(&value);
             if value.is_empty() {
@@ -70,7 +85,7 @@ fn collect_stored_headers(headers: &HeaderMap) -> Result<StoredHeaders> {
 }
 
 /// Returns the encoded word of RFC 2047 for a `value` that is not ASCII.
-fn encode_metadata_value(value: &[u8]) -> Option<Vec<u8>> {
+pub fn encode_metadata_value(value: &[u8]) -> Option<Vec<u8>> {
     (!value.is_ascii()).then(|| {
         let charset = if str::from_utf8(value).is_ok() { "UTF-8" } else { "ISO-8859-1" };
         format!("=?{charset}?B?{}?=", BASE64_STANDARD.encode(value)).into()

@@ -14,6 +14,7 @@ use crate::error::{ErrorCode, Result, S3Error};
 
 pub const ALGORITHM_HEADER: &str = "x-amz-checksum-algorithm";
 pub const TYPE_HEADER: &str = "x-amz-checksum-type";
+pub const ALGORITHMS: [ChecksumAlgorithm; 5] = [Crc32, Crc32c, Crc64Nvme, Sha1, Sha256];
 const HEADER_PREFIX: &str = "x-amz-checksum-";
 
 /// How the protocol spells one algorithm.
@@ -126,7 +127,7 @@ pub fn parse_algorithm_header(
 }
 
 pub fn parse_algorithm(name: &str) -> Result<ChecksumAlgorithm> {
-    let mut algorithms = [Crc32, Crc32c, Crc64Nvme, Sha1, Sha256].into_iter();
+    let mut algorithms = ALGORITHMS.into_iter();
     algorithms.find(|&algorithm| get_names(algorithm).value.eq_ignore_ascii_case(name)).ok_or_else(
         || {
             let message = format!("The checksum algorithm {name:?} is not supported.");

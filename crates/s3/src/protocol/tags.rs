@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::document::{Element, parse_document};
+use super::document::{Element, Field, parse_document};
 use super::xml::{XmlWriter, is_representable};
 use crate::error::{ErrorCode, Result};
 
@@ -21,6 +21,11 @@ pub fn parse_tagging(document: &[u8], max_count: usize) -> Result<Tags> {
 
 pub fn parse_tag_set(tag_set: &Element, max_count: usize) -> Result<Tags> {
     let [tags] = tag_set.split_fields(["Tag"])?;
+    parse_tags(tags, max_count)
+}
+
+/// `tags` are `Tag` elements.
+pub fn parse_tags(tags: Field, max_count: usize) -> Result<Tags> {
     let pairs = tags.iter().map(|tag| {
         let [key, value] = tag.split_fields(["Key", "Value"])?;
         Ok((key.get_text()?, value.get_text()?))
@@ -30,15 +35,17 @@ pub fn parse_tag_set(tag_set: &Element, max_count: usize) -> Result<Tags> {
 
 pub fn format_tagging(tags: &Tags) -> XmlWriter {
     let mut xml = XmlWriter::new("Tagging");
-    xml.add_parent("TagSet", |xml| {
-        for (key, value) in tags {
-            xml.add_parent("Tag", |xml| {
-                xml.add_element("Key", key);
-                xml.add_element("Value", value);
-            });
-        }
-    });
+    xml.add_parent("TagSet", |xml| add_tag_elements(xml, tags));
     xml
+}
+
+pub fn add_tag_elements(xml: &mut XmlWriter, tags: &Tags) {
+    for (key, value) in tags {
+        xml.add_parent("Tag", |xml| {
+            xml.add_element("Key", key);
+            xml.add_element("Value", value);
+        });
+    }
 }
 
 pub fn collect_tags<'a>(

@@ -1,6 +1,7 @@
 //! Decides what needs an operator's attention, for both `status` and the dashboard.
 
 mod clocks;
+pub mod delivery;
 mod hardware;
 mod moves;
 mod requests;
@@ -80,6 +81,7 @@ pub fn list_problems(
     problems.extend(requests::list_request_problems(cluster, gateways));
     problems.extend(hardware::list_hardware_problems(cluster, gateways, rpc_addresses));
     problems.extend(moves::list_move_problems(cluster));
+    problems.extend(delivery::list_delivery_problems(cluster));
     problems.extend(list_configuration_problems(&cluster.configuration));
     problems.extend(clocks::list_clock_problems(cluster));
     problems.extend(retirement::list_retired_data(cluster));

@@ -149,7 +149,7 @@ async fn unsupported_feature_is_refused_and_not_ignored() -> Result<()> {
         (create_upload().with_header("if-match", "other"), "NotImplemented"),
         (copy.with_header("x-amz-copy-source-range", "bytes=0-1"), "NotImplemented"),
         (build_request(Method::PUT, "").with_body(directory_bucket), "NotImplemented"),
-        (build_request(Method::PUT, "").with_query("replication", ""), "NotImplemented"),
+        (build_request(Method::PUT, "").with_query("website", ""), "NotImplemented"),
         (build_request(Method::PUT, "").with_query("policy", ""), "NotImplemented"),
         (build_request(Method::POST, "").with_body("form"), "NotImplemented"),
     ] {

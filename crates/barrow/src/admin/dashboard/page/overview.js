@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, getElement, setText, updateChildren } from "./elements.js";
 import {
-  computeUsedFraction, formatBytes, formatCount, formatPercent, formatRate, joinPhrases, sumValues,
+  computeUsedFraction, formatBytes, formatCount, formatDuration, formatPercent, formatRate, joinPhrases, sumValues,
 } from "./format.js";
 
 const formatCommands = (text) =>
@@ -30,6 +30,20 @@ function renderProblems({ problems, headline }) {
   updateChildren(getElement("problems"), problems.map(createProblemRow));
 }
 
+// A tile appears with the first backlog of its kind, and then stays.
+function renderBacklogs(status, bound) {
+  for (const [id, kind, field, formatValue] of [
+    ["replication", "remote", "bytes", formatBytes],
+    ["events", "webhook", "event_count", formatCount],
+  ]) {
+    const backlogs = status.delivery_backlogs.filter((backlog) => backlog.kind === kind);
+    getElement(`${id}-tile`).hidden &&= backlogs.length === 0;
+    setText(id, bound + formatValue(sumValues(backlogs, (backlog) => backlog[field])));
+    const ages = backlogs.map((backlog) => `${backlog.name}: oldest ${formatDuration(backlog.age_seconds)}`);
+    setText(`${id}-age`, joinPhrases(...ages) || "nothing is pending");
+  }
+}
+
 export function renderOverview(status) {
   const { gateways, sets, moves } = status;
   // A drained node without members may be switched off.
@@ -43,6 +57,7 @@ export function renderOverview(status) {
     moves.spare_count > 0 && `${formatCount(moves.ready_spare_count)} of ${formatCount(moves.spare_count)} spares ready`,
     `objects: ${isComplete ? "" : "at least "}${formatCount(status.object_count)}`));
   renderProblems(status);
+  renderBacklogs(status, isComplete ? "" : "≥ ");
 
   const sumField = (field) => sumValues(gateways, (gateway) => gateway[field]);
   const countedNodes = new Set(gateways.map((gateway) => gateway.node));

@@ -1,0 +1,186 @@
+//! The coordinator of a set runs the queues that no gateway does, oldest first.
+//!
+//! A disk's index totals are in memory, so a node finds without any I/O that nothing is pending.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use barrow_disk::DiskResult;
+use barrow_gateway::LocatedKey;
+use barrow_protocol::messages::IsDeliveryRunning;
+use barrow_protocol::records::{DeliveryTarget, IndexedQueue, TargetName};
+use barrow_protocol::selection::Selection;
+use barrow_protocol::usage::{list_existing_rules, list_queue_totals};
+use barrow_replica::{Replica, scan_names};
+use barrow_types::{Limit, MemberIndex, NodeId, RegisterId, SetId, mark_rare_branch};
+use bytes::Bytes;
+use futures::future::RemoteHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::dispatcher::Delivery;
+
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// A node without targets can only drop the queues whose rules have been removed.
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+/// A disk can have a queue in its index before the gateway has learned that its swap is committed.
+const MIN_QUEUE_AGE: Duration = Duration::from_secs(2);
+/// For how long a node that has not answered is not asked again.
+const SILENCE_LIFETIME: Duration = Duration::from_secs(10);
+const PAGE_LENGTH: Limit<usize> = Limit::new(256, 2);
+
+/// What one task does for one disk, for as long as the disk's index calls for it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    ResumeQueues(TargetName),
+    QueueExisting { bucket: String, rules_digest: u64 },
+}
+
+/// A disk that has been opened again is another one.
+type JobId = (SetId, MemberIndex, Instant, Job);
+
+impl Delivery {
+    /// Runs the jobs of the open disks that `list_replicas` returns, until the node stops.
+    pub async fn run_coordinator_jobs(
+        self: Arc<Self>,
+        list_replicas: impl Fn() -> Vec<Arc<Replica>>,
+    ) {
+        let mut tasks = BTreeMap::<JobId, RemoteHandle<()>>::new();
+        let mut target_changes = self.targets.subscribe();
+        loop {
+            let is_idle = target_changes.borrow_and_update().is_empty();
+            let interval = if is_idle { IDLE_INTERVAL } else { SCAN_INTERVAL };
+            _ = timeout(interval, target_changes.changed()).await;
+            let mut previous = std::mem::take(&mut tasks);
+            for replica in list_replicas() {
+                for job in self.list_jobs(&replica) {
+                    let id = (replica.set.id, replica.member, replica.opened_at, job.clone());
+                    let start_job = || self.start_job(replica.clone(), job);
+                    let task = previous.remove(&id).unwrap_or_else(start_job);
+                    tasks.insert(id, task);
+                }
+            }
+        }
+    }
+
+    fn list_jobs(&self, replica: &Replica) -> Vec<Job> {
+        // A reset imports the versions of a pending set, and must find their records unchanged.
+        if !replica.is_serving()
+            || self.gateway.cluster.get_retirements().is_pending(replica.set.id)
+        {
+            return Vec::new();
+        }
+        let totals =
+            replica.disk.get_registers().compute_index_totals(&[], &[]).unwrap_or_default();
+        let queues =
+            list_queue_totals(&totals).into_iter().map(|(name, _)| Job::ResumeQueues(name));
+        let scans = list_existing_rules(&totals).into_iter();
+        let scans = scans.map(|(bucket, rules_digest)| Job::QueueExisting { bucket, rules_digest });
+        queues.chain(scans).collect()
+    }
+
+    fn start_job(self: &Arc<Self>, replica: Arc<Replica>, job: Job) -> RemoteHandle<()> {
+        let delivery = self.clone();
+        self.gateway.environment.spawn_scoped(async move {
+            match job {
+                Job::ResumeQueues(name) => delivery.run_queue_scans(&replica, &name).await,
+                Job::QueueExisting { bucket, .. } => {
+                    delivery.run_existing_scans(&replica, &bucket).await
+                }
+            }
+        })
+    }
+
+    async fn run_queue_scans(self: &Arc<Self>, replica: &Replica, name: &TargetName) {
+        let worker = replica.workers.register_worker("outbox");
+        let selection = Selection::new(name.format_scope(), "");
+        let mut start = selection.prefix.clone();
+        loop {
+            if replica.set.is_coordinator(replica.member, &worker).await {
+                worker.record_run(self.resume_queues(replica, &selection, &mut start).await);
+            }
+            sleep(SCAN_INTERVAL).await;
+        }
+    }
+
+    /// Starts the abandoned queues from the index key `start` on. While the target is down it starts
+    /// only one, and the next call continues behind it. Keys that always fail thus starve no others.
+    async fn resume_queues(
+        self: &Arc<Self>,
+        replica: &Replica,
+        selection: &Selection,
+        start: &mut Bytes,
+    ) -> DiskResult<()> {
+        loop {
+            let registers = replica.disk.get_registers();
+            let page = scan_names(registers, selection, start.clone(), PAGE_LENGTH.get()).await?;
+            for row in &page.rows {
+                *start = selection.get_successor(&row.key);
+                let Some(queue) = IndexedQueue::from_entry(&row.key, &row.summary) else {
+                    continue;
+                };
+                let target = queue.target.clone();
+                if self.resume_queue(replica, queue).await && self.is_target_down(&target) {
+                    return Ok(());
+                }
+            }
+            if page.rows.len() < PAGE_LENGTH.get() {
+                *start = selection.prefix.clone();
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether it has started a task, for which it may wait for a slot.
+    async fn resume_queue(self: &Arc<Self>, replica: &Replica, indexed: IndexedQueue) -> bool {
+        let (register, target) = (RegisterId::for_key(&indexed.key), indexed.target.clone());
+        let key = self.locate_on_set(&indexed.key, replica.set.clone());
+        if self.is_running(&IsDeliveryRunning { register, target: target.clone() })
+            || !self.is_abandoned(&key, &indexed).await
+        {
+            return false;
+        }
+        let (delivery, registration) =
+            (self.clone(), self.register_queue(&key.name, target.clone()));
+        let slot = self.acquire_slot(&target).await;
+        self.gateway.environment.spawn_task(async move {
+            // The row may be that of an earlier queue, which a gateway has finished since.
+            let Ok(record) = key.read_durable_record().await else { return };
+            let mut queues = record.list_queues().zip(record.list_indexed_queues());
+            let found = queues.find(|(_, indexed)| indexed.target == target);
+            drop(queues);
+            if let Some((queue, indexed)) = found
+                && delivery.is_abandoned(&key, &indexed).await
+            {
+                mark_rare_branch!("a coordinator resumes a queue of an outbox");
+                delivery.run_queue(&key, queue, true, registration, slot).await;
+            }
+        });
+        true
+    }
+
+    async fn is_abandoned(&self, key: &LocatedKey, queue: &IndexedQueue) -> bool {
+        let age = queue.since.get_distance(self.gateway.environment.get_timestamp());
+        (queue.summary.node.is_none() || age >= MIN_QUEUE_AGE)
+            && !self.is_running_elsewhere(key, &queue.target, queue.summary.node).await
+    }
+
+    /// Returns whether `node` is another node, and confirms that it runs the queue.
+    pub(crate) async fn is_running_elsewhere(
+        &self,
+        key: &LocatedKey,
+        target: &DeliveryTarget,
+        node: Option<NodeId>,
+    ) -> bool {
+        let cluster = &self.gateway.cluster;
+        let Some(node) = node.filter(|&node| node != cluster.node) else { return false };
+        if self.silent_nodes.lock().get(&node).is_some_and(|it| it.elapsed() < SILENCE_LIFETIME) {
+            return false;
+        }
+        let call = IsDeliveryRunning { register: key.register, target: target.clone() };
+        cluster.call_node(node, &call).await.unwrap_or_else(|_| {
+            self.silent_nodes.lock().insert(node, Instant::now());
+            false
+        })
+    }
+}

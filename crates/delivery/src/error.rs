@@ -1,0 +1,34 @@
+//! Why a delivery has failed. Every failure leaves its queue in the outbox.
+
+use barrow_protocol::StoreError;
+
+pub type TargetResult<T> = Result<T, TargetError>;
+pub(crate) type DeliveryResult<T> = Result<T, DeliveryError>;
+
+/// The failure of one request to a webhook or remote. The request may still have taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TargetError {
+    #[error("{0}")]
+    Failed(String),
+    /// The target has asked for fewer requests.
+    #[error("{0}")]
+    Throttled(String),
+    #[error("the remote no longer has the multipart upload")]
+    NoSuchUpload,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DeliveryError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Target(#[from] TargetError),
+    /// The configuration of this node lacks the target, or does not permit the bucket.
+    #[error("{0}")]
+    Unconfigured(String),
+    /// The remote's bucket or a copy in it is not as required.
+    #[error("{0}")]
+    Mismatch(String),
+    #[error("another node has taken over the queue")]
+    ClaimLost,
+}

@@ -1,0 +1,26 @@
+//! Empties the outboxes of keys: it sends events to webhooks, and copies of versions to remotes.
+//!
+//! One node at a time runs each queue of an outbox. That is first the gateway whose swap has created
+//! the queue (`dispatcher`). If that node stops or fails, the coordinator of the key's set finds the
+//! queue in its index and runs it (`coordinator`). Two nodes can still overlap, so every step is safe to
+//! repeat.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `targets` | The interfaces to webhooks and remotes. The `s3` crate implements them over HTTP |
+//! | `events` | Runs a queue of events |
+//! | `replication` | Runs a queue of copies, and queues existing versions |
+//! | `backlog` | What status shows |
+
+mod backlog;
+mod coordinator;
+mod dispatcher;
+mod error;
+mod events;
+mod replication;
+mod targets;
+
+pub use backlog::read_backlogs;
+pub use dispatcher::Delivery;
+pub use error::{DeliveryError, TargetError, TargetResult};
+pub use targets::*;

@@ -1,0 +1,250 @@
+//! Copies the pending versions of one key to one destination, oldest first.
+//!
+//! A copy under compliance retention can never be deleted, so no attempt may create a second one:
+//!
+//! - Each copy records the id of its source, and every attempt first looks for that (`lookup`).
+//! - A multipart copy uses one remote upload, whose id is in the key's record (`multipart`).
+//! - A PutObject or a delete marker is conditional on the remote object that the worker saw while it
+//!   still had the queue's claim (`object`).
+//!
+//! A version is complete once its copy has been read back (`verification`).
+
+mod existing;
+mod lookup;
+mod multipart;
+mod object;
+mod part_tasks;
+mod validation;
+mod verification;
+
+use std::sync::Arc;
+
+use barrow_gateway::LocatedKey;
+use barrow_protocol::StoreError;
+use barrow_protocol::records::{
+    CopyOutcome, CopyQueue, CopyResult, Destination, ExistingSelection, KeyRecord, PendingCopy,
+    QueueClaim, RemoteUpload, ReplicationRule, Version, VersionLabel,
+};
+use barrow_types::{Limit, ObjectKey, Timestamp};
+
+use self::lookup::CopyFinder;
+pub(crate) use self::part_tasks::PartTasks;
+use crate::dispatcher::Delivery;
+use crate::error::{DeliveryError, DeliveryResult};
+use crate::targets::RemoteTarget;
+
+/// The queue's position and age are stored after this many versions.
+const CHUNK_LENGTH: Limit<usize> = Limit::new(32, 2);
+
+/// One attempt of one node to empty a [`CopyQueue`].
+struct QueueRun<'a> {
+    delivery: &'a Delivery,
+    key: &'a LocatedKey,
+    destination: &'a Destination,
+    /// `None` if no rule names the destination any longer, so that the versions are only dequeued.
+    finder: Option<CopyFinder>,
+    claim: QueueClaim,
+    /// From a read of the key's record that precedes the read of the version being copied.
+    upload: Option<RemoteUpload>,
+    /// Whether an earlier attempt may have copied a pending version, or may still be doing so.
+    is_resumed: bool,
+    /// The failure of a version that does not hold back the later ones.
+    deferred_error: Option<DeliveryError>,
+}
+
+impl Delivery {
+    pub(crate) async fn copy_versions(
+        &self,
+        key: &LocatedKey,
+        destination: &Destination,
+        queue: CopyQueue,
+        is_resumed: bool,
+    ) -> DeliveryResult<()> {
+        let mut rules = self.read_rules(key, destination).await?;
+        let mut finder = None;
+        if !rules.is_empty() {
+            let created = self.create_finder(&key.name, destination)?;
+            if is_resumed {
+                // While the remote is down, this fails before the claim costs a swap.
+                created.find_current().await?;
+            }
+            finder = Some(created);
+        }
+        let claim = self.claim_queue(key, destination, queue.claim).await?;
+        let mut run = QueueRun {
+            delivery: self,
+            key,
+            destination,
+            finder,
+            claim,
+            upload: None,
+            is_resumed,
+            deferred_error: None,
+        };
+        while run.run_pass(&rules).await? {
+            if let Some(error) = run.deferred_error {
+                return Err(error);
+            }
+            let has_rules = !rules.is_empty();
+            rules = self.read_rules(key, destination).await?;
+            if rules.is_empty() == has_rules {
+                return Ok(());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the bucket's rules for `destination`. Queued versions are copied while there is any,
+    /// even a disabled one.
+    async fn read_rules(
+        &self,
+        key: &LocatedKey,
+        destination: &Destination,
+    ) -> Result<Vec<ReplicationRule>, StoreError> {
+        let settings = match self.gateway.get_key_bucket(key).await {
+            Err(StoreError::NoSuchBucket) => return Ok(Vec::new()),
+            bucket => bucket?.settings,
+        };
+        let rules = settings.list_replication_rules().iter();
+        Ok(rules.filter(|rule| rule.destination == *destination).cloned().collect())
+    }
+
+    fn create_finder(
+        &self,
+        key: &ObjectKey,
+        destination: &Destination,
+    ) -> DeliveryResult<CopyFinder> {
+        let remote: Arc<RemoteTarget> = self.get_targets().get_remote(destination, &key.bucket)?;
+        Ok(CopyFinder::new(remote, ObjectKey::new(&destination.bucket, &key.key)))
+    }
+
+    async fn claim_queue(
+        &self,
+        key: &LocatedKey,
+        destination: &Destination,
+        previous: Option<QueueClaim>,
+    ) -> DeliveryResult<QueueClaim> {
+        let node = self.gateway.cluster.node;
+        if let Some(claim) = previous.filter(|claim| claim.node == node) {
+            return Ok(claim);
+        }
+        let claim = |record: &mut KeyRecord| record.claim_copy_queue(destination, previous, node);
+        key.change_record(claim).await?.ok_or(DeliveryError::ClaimLost)
+    }
+}
+
+impl QueueRun<'_> {
+    /// Copies the versions that are pending now. Returns whether the queue still exists.
+    async fn run_pass(&mut self, rules: &[ReplicationRule]) -> DeliveryResult<bool> {
+        let (gateway, key) = (&self.delivery.gateway, self.key);
+        let mut record = key.read_durable_record().await?;
+        // The older versions must reach the destination first.
+        for selection in ExistingSelection::list_selections(rules, &key.name.key) {
+            if record.needs_existing_scan(&selection) {
+                gateway.queue_existing_versions(key, &selection).await?;
+                record = key.read_durable_record().await?;
+            }
+        }
+        let Some(queue) = self.adopt_queue(&record)? else { return Ok(false) };
+        self.abort_unused_upload().await?;
+        let current = record.get_current_label().copied();
+        let labels = match current {
+            Some(label) if label.sequence <= queue.first_sequence => vec![label],
+            _ => gateway.list_version_labels(key, &record, queue.first_sequence).await?,
+        };
+        // A version that is newer than `record` belongs to the next pass.
+        let last_sequence = current.map_or(0, |label| label.sequence);
+        let labels = Vec::from_iter(labels.into_iter().filter(|it| it.sequence <= last_sequence));
+        for chunk in labels.chunks(CHUNK_LENGTH.get()) {
+            if !self.copy_chunk(chunk).await? {
+                return Ok(false);
+            }
+            let last = chunk[chunk.len() - 1];
+            if !self.advance_queue(&queue, (last.sequence + 1, last.published)).await? {
+                return Ok(false);
+            }
+        }
+        match labels.last() {
+            Some(last) if last.sequence == last_sequence => Ok(true),
+            _ => self.advance_queue(&queue, (last_sequence + 1, Timestamp(0))).await,
+        }
+    }
+
+    /// Returns whether the queue still exists.
+    async fn copy_chunk(&mut self, labels: &[VersionLabel]) -> DeliveryResult<bool> {
+        for label in labels {
+            let version = self.key.set.read_version(self.key.get_upload_ref(label.upload)).await?;
+            let Some(version) = version else { continue };
+            let Some(pending) = version.find_pending_copy(self.destination) else { continue };
+            let result = match self.copy_version(&version, pending).await {
+                Err(error @ DeliveryError::Store(StoreError::ObjectLost { .. })) => {
+                    self.deferred_error = Some(error);
+                    continue;
+                }
+                result => result?,
+            };
+            let gateway = &self.delivery.gateway;
+            let record = gateway.record_copy(&self.key.name, self.destination, &result).await?;
+            if let CopyOutcome::Verified { .. } = result.outcome {
+                let labels = [("target", self.destination.remote.clone())];
+                metrics::counter!("barrow_replication_versions_total", &labels).increment(1);
+            }
+            if self.adopt_queue(&record)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn copy_version(
+        &mut self,
+        version: &Version,
+        pending: PendingCopy,
+    ) -> DeliveryResult<CopyResult> {
+        let (outcome, is_remote_current) = match self.finder.take() {
+            None => (CopyOutcome::Cancelled, false),
+            Some(mut finder) => {
+                let result = self.send_version(&mut finder, version, pending.reason).await;
+                self.finder = Some(finder);
+                result?
+            }
+        };
+        let version = version.label.get_unique_id();
+        Ok(CopyResult { version, number: pending.number, outcome, is_remote_current })
+    }
+
+    /// Has no effect after a deferred error, whose version is still pending. Returns whether the queue
+    /// still exists.
+    async fn advance_queue(
+        &mut self,
+        previous: &CopyQueue,
+        position: (u64, Timestamp),
+    ) -> DeliveryResult<bool> {
+        if self.deferred_error.is_some() {
+            return Ok(true);
+        }
+        let advance = |record: &mut KeyRecord| {
+            record.advance_copy_queue(self.destination, previous, position);
+            record.clone()
+        };
+        let record = self.key.change_record(advance).await?;
+        Ok(self.adopt_queue(&record)?.is_some())
+    }
+
+    /// Returns the queue of `record`, and takes its remote upload.
+    fn adopt_queue(&mut self, record: &KeyRecord) -> DeliveryResult<Option<CopyQueue>> {
+        let Some(queue) = record.find_copy_queue(self.destination) else { return Ok(None) };
+        if queue.claim != Some(self.claim) {
+            return Err(DeliveryError::ClaimLost);
+        }
+        self.upload.clone_from(&queue.upload);
+        Ok(Some(queue.clone()))
+    }
+
+    /// Succeeds if no other node has claimed the queue before this call.
+    async fn confirm_claim(&self) -> DeliveryResult<()> {
+        let record = self.key.read_record().await?;
+        let claim = record.find_copy_queue(self.destination).and_then(|queue| queue.claim);
+        if claim == Some(self.claim) { Ok(()) } else { Err(DeliveryError::ClaimLost) }
+    }
+}

@@ -1,0 +1,212 @@
+//! Sends a multipart object with its own part boundaries, so that the copy has its entity tag.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use barrow_hashing::combine_crc64s;
+use barrow_protocol::StoreError;
+use barrow_protocol::messages::{CopyPart, PartProgress};
+use barrow_protocol::records::{KeyRecord, RemoteUpload, Version};
+use barrow_set_client::PartCheck;
+use barrow_types::{
+    ChecksumAlgorithm, Limit, NodeId, ObjectData, ObjectInfo, PartInfo, VersionId, mark_rare_branch,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+use super::QueueRun;
+use super::lookup::CopyFinder;
+use crate::error::{DeliveryError, DeliveryResult, TargetError};
+
+/// The parts of one object that are sent at a time. A link with a long round trip needs many.
+const MAX_PARTS_IN_FLIGHT: Limit<usize> = Limit::new(64, 2);
+/// The attempt ends once parts have failed on this many nodes, or on all.
+const MAX_FAILED_NODES: usize = 6;
+/// The longest pause before a part that the remote has throttled is sent again.
+const THROTTLE_DELAY: Duration = Duration::from_secs(2);
+/// The attempt ends after this many throttled parts in a row, so that status shows the cause.
+const MAX_THROTTLED_PARTS: usize = 2 * 64;
+
+impl QueueRun<'_> {
+    /// Returns false if the upload of an earlier attempt has ended. The caller then looks for its copy.
+    pub(super) async fn send_multipart(
+        &mut self,
+        finder: &CopyFinder,
+        version: &Version,
+        copy: &ObjectInfo,
+    ) -> DeliveryResult<bool> {
+        let (client, id) = (finder.get_client(), version.label.get_unique_id());
+        let parts = self.load_parts(copy).await?;
+        let (upload_id, stored) = match self.upload.clone() {
+            Some(upload) if upload.version == id => {
+                mark_rare_branch!("a copy resumes its remote upload");
+                match client.list_parts(&finder.key, &upload.id).await {
+                    Err(TargetError::NoSuchUpload) => {
+                        return self.end_upload().await.map(|()| false);
+                    }
+                    stored => (upload.id, stored?),
+                }
+            }
+            Some(_) => return self.end_upload().await.map(|()| false),
+            None => (self.begin_upload(finder, id, copy).await?, Default::default()),
+        };
+        let missing =
+            parts.iter().enumerate().filter(|(_, it)| stored.get(&it.number) != Some(&it.md5));
+        let missing = missing.map(|(index, _)| index).collect();
+        let (key, destination) = (self.key.name.clone(), self.destination.clone());
+        let call =
+            CopyPart { key, version: id, destination, remote_upload_id: upload_id, part_index: 0 };
+        self.send_parts(&call, missing).await?;
+        self.confirm_claim().await?;
+        client.complete_upload(&finder.key, &call.remote_upload_id, copy, &parts).await?;
+        Ok(true)
+    }
+
+    /// Aborts the remote upload of a version that has been deleted, or whose rule has been removed.
+    pub(super) async fn abort_unused_upload(&mut self) -> DeliveryResult<()> {
+        let Some(RemoteUpload { version: VersionId::Unique { upload, .. }, .. }) = self.upload
+        else {
+            return Ok(());
+        };
+        let version = self.key.set.read_version(self.key.get_upload_ref(upload)).await?;
+        let is_pending = version.is_some_and(|it| it.find_pending_copy(self.destination).is_some());
+        if is_pending && self.finder.is_some() { Ok(()) } else { self.end_upload().await }
+    }
+
+    async fn load_parts(&self, object: &ObjectInfo) -> Result<Vec<PartInfo>, StoreError> {
+        let (set, register) = (&self.key.set, self.key.register);
+        let ObjectData::Sharded { manifest, .. } = object.data else {
+            // A reset imports an empty object without its files.
+            let reason = "the multipart object has no manifest".into();
+            return Err(StoreError::UnreadableRecord { reason });
+        };
+        // A lost object fails here with that cause, before it takes the queue's remote upload.
+        drop(set.read_object(register, object, 0..object.size.min(1), PartCheck::CrcOnly).await?);
+        let manifest =
+            set.load_manifest(self.key.get_upload_ref(object.upload_id), manifest).await?;
+        Ok((0..manifest.parts.len())
+            .map(|index| describe_part(object, &manifest.parts, index))
+            .collect())
+    }
+
+    async fn begin_upload(
+        &mut self,
+        finder: &CopyFinder,
+        version: VersionId,
+        copy: &ObjectInfo,
+    ) -> DeliveryResult<String> {
+        let id = finder.get_client().create_upload(&finder.key, copy).await?;
+        let result = self.store_upload(Some(RemoteUpload { version, id: id.clone() })).await;
+        if matches!(result, Err(DeliveryError::ClaimLost)) {
+            finder.get_client().abort_upload(&finder.key, &id).await?;
+        }
+        result.map(|()| id)
+    }
+
+    /// Aborts and forgets the queue's remote upload. It may have published a copy before.
+    async fn end_upload(&mut self) -> DeliveryResult<()> {
+        let Some(upload) = &self.upload else { return Ok(()) };
+        let abort = async {
+            let finder = self.delivery.create_finder(&self.key.name, self.destination)?;
+            DeliveryResult::Ok(finder.get_client().abort_upload(&finder.key, &upload.id).await?)
+        };
+        if let Err(error) = abort.await {
+            // A destination without rules may be gone for good, and must not keep its queue.
+            if !self.delivery.read_rules(self.key, self.destination).await?.is_empty() {
+                return Err(error);
+            }
+        }
+        self.is_resumed = true;
+        self.store_upload(None).await
+    }
+
+    async fn store_upload(&mut self, upload: Option<RemoteUpload>) -> DeliveryResult<()> {
+        let store = |record: &mut KeyRecord| {
+            record.set_remote_upload(self.destination, self.claim, upload.clone())
+        };
+        if !self.key.change_record(store).await? {
+            return Err(DeliveryError::ClaimLost);
+        }
+        self.upload = upload;
+        Ok(())
+    }
+
+    /// Spreads the parts with the indexes `missing` over the nodes. The number in flight halves
+    /// whenever the remote throttles one, and grows by one with each that it stores.
+    async fn send_parts(
+        &self,
+        call: &CopyPart,
+        mut missing: VecDeque<usize>,
+    ) -> DeliveryResult<()> {
+        let (cluster, environment) =
+            (&self.delivery.gateway.cluster, &self.delivery.gateway.environment);
+        let mut nodes = VecDeque::from(cluster.list_present_nodes());
+        nodes.rotate_left(environment.generate_u64() as usize % nodes.len());
+        let (mut window, mut throttled_count) = (MAX_PARTS_IN_FLIGHT.get(), 0);
+        let (mut running, mut failed_nodes) = (FuturesUnordered::new(), BTreeSet::new());
+        loop {
+            while running.len() < window
+                && let Some(part_index) = missing.pop_front()
+            {
+                nodes.rotate_left(1);
+                let (node, call) = (nodes[0], CopyPart { part_index, ..call.clone() });
+                running.push(async move { (node, part_index, self.send_part(node, &call).await) });
+            }
+            let Some((node, part_index, result)) = running.next().await else { return Ok(()) };
+            let Err(error) = result else {
+                (window, throttled_count) = (MAX_PARTS_IN_FLIGHT.get().min(window + 1), 0);
+                continue;
+            };
+            missing.push_front(part_index);
+            if let TargetError::Throttled(_) = error {
+                (window, throttled_count) = (window.div_ceil(2), throttled_count + 1);
+            } else {
+                mark_rare_branch!("a part of a copy fails on one node");
+                failed_nodes.insert(node);
+                nodes.retain(|&other| other != node);
+            }
+            if nodes.is_empty()
+                || failed_nodes.len() >= MAX_FAILED_NODES
+                || throttled_count >= MAX_THROTTLED_PARTS
+            {
+                return Err(error.into());
+            }
+        }
+    }
+
+    async fn send_part(&self, node: NodeId, call: &CopyPart) -> Result<(), TargetError> {
+        let (cluster, environment) =
+            (&self.delivery.gateway.cluster, &self.delivery.gateway.environment);
+        let reason = loop {
+            match cluster.call_node(node, call).await {
+                Ok(PartProgress::Running) => {}
+                Ok(PartProgress::Stored) => return Ok(()),
+                Ok(PartProgress::Throttled) => {
+                    sleep(environment.generate_jitter(THROTTLE_DELAY)).await;
+                    return Err(TargetError::Throttled(
+                        "the remote keeps answering SlowDown".into(),
+                    ));
+                }
+                Ok(PartProgress::Failed { reason }) => break reason,
+                Err(error) => break error.to_string(),
+            }
+        };
+        let (number, name) = (call.part_index + 1, cluster.get_map().get_node(node).name.clone());
+        Err(TargetError::Failed(format!("part {number} on {name}: {reason}")))
+    }
+}
+
+/// Returns the part at `index` as the remote gets it: numbered without gaps, and with a checksum
+/// only of the algorithm that `object` has.
+pub(super) fn describe_part(object: &ObjectInfo, parts: &[PartInfo], index: usize) -> PartInfo {
+    let algorithm = object.checksum.as_ref().map(|(_, checksum)| checksum.algorithm);
+    let checksum = match parts[index].checksum.clone() {
+        Some(checksum) if Some(checksum.algorithm) == algorithm => Some(checksum),
+        _ if algorithm == Some(ChecksumAlgorithm::Crc64Nvme) => {
+            combine_crc64s(&parts[index..=index])
+        }
+        _ => None,
+    };
+    PartInfo { number: index as u16 + 1, checksum, ..parts[index].clone() }
+}

@@ -1,0 +1,159 @@
+//! Sends one version, unless the destination has it.
+
+use std::time::Duration;
+
+use barrow_protocol::records::{
+    CopyOutcome, CopyReason, SOURCE_DATE_HEADER, SOURCE_VERSION_HEADER, Version,
+};
+use barrow_set_client::PartCheck;
+use barrow_types::{ObjectInfo, Timestamp, mark_rare_branch};
+use tokio::time::sleep;
+
+use super::QueueRun;
+use super::lookup::CopyFinder;
+use super::part_tasks::count_sent_bytes;
+use super::verification::find_binding_retention;
+use crate::error::{DeliveryError, DeliveryResult};
+use crate::targets::RemoteObject;
+
+/// A smaller object does not wait behind the parts of masters for one of the node's transfers.
+const MIN_LIMITED_SIZE: u64 = 1 << 20;
+/// How long an earlier attempt's PutObject gets to take effect, if no condition can exclude it.
+const SETTLING_DELAY: Duration = Duration::from_secs(10);
+
+/// The result of a search for a copy.
+enum Lookup {
+    Found { copy: RemoteObject, is_current: bool },
+    Missing { current: Option<RemoteObject> },
+}
+
+impl QueueRun<'_> {
+    /// Returns the outcome, and whether `version` is known to be current at the destination.
+    pub(super) async fn send_version(
+        &mut self,
+        finder: &mut CopyFinder,
+        version: &Version,
+        reason: CopyReason,
+    ) -> DeliveryResult<(CopyOutcome, bool)> {
+        let Some(object) = &version.object else {
+            self.send_delete_marker(finder).await?;
+            return Ok((CopyOutcome::Verified { remote_id: None }, true));
+        };
+        let (copy, is_current) = self.find_or_create_copy(finder, version, object, reason).await?;
+        let remote_id = copy.id.clone();
+        let outcome = match self.verify_copy(finder, version, copy, reason).await {
+            Ok(()) => CopyOutcome::Verified { remote_id: Some(remote_id) },
+            Err(DeliveryError::ClaimLost) => return Err(DeliveryError::ClaimLost),
+            Err(error) => {
+                self.deferred_error = Some(error);
+                CopyOutcome::Unverified { remote_id }
+            }
+        };
+        Ok((outcome, is_current))
+    }
+
+    /// A key without a current object needs no marker, which also makes a repetition harmless.
+    async fn send_delete_marker(&self, finder: &CopyFinder) -> DeliveryResult<()> {
+        if let Some(current) = finder.find_current().await? {
+            self.confirm_claim().await?;
+            finder.get_client().add_delete_marker(&finder.key, &current).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_or_create_copy(
+        &mut self,
+        finder: &mut CopyFinder,
+        version: &Version,
+        object: &ObjectInfo,
+        reason: CopyReason,
+    ) -> DeliveryResult<(RemoteObject, bool)> {
+        let (mut has_sent, mut has_settled) = (false, !self.is_resumed);
+        loop {
+            let current = match self.find_copy(finder, version, reason, has_sent).await? {
+                Lookup::Found { copy, is_current } => return Ok((copy, is_current)),
+                Lookup::Missing { .. } if has_sent => {
+                    let reason = "the remote has acknowledged a copy, but does not show it with its metadata";
+                    return Err(DeliveryError::Mismatch(reason.into()));
+                }
+                Lookup::Missing { current } => current,
+            };
+            let copy =
+                describe_copy(version, object, self.delivery.gateway.environment.get_timestamp());
+            let has_same_etag =
+                current.as_ref().is_some_and(|it| it.etag == object.etag.to_string());
+            if object.etag.part_count.is_some() {
+                has_sent = self.send_multipart(finder, version, &copy).await?;
+            } else if has_same_etag && !has_settled {
+                sleep(SETTLING_DELAY).await;
+                has_settled = true;
+            } else {
+                self.send_whole(finder, &copy, current.as_ref()).await?;
+                has_sent = true;
+            }
+            finder.forget_listing();
+        }
+    }
+
+    /// `has_sent` is true if this worker has just created the copy.
+    async fn find_copy(
+        &self,
+        finder: &mut CopyFinder,
+        version: &Version,
+        reason: CopyReason,
+        has_sent: bool,
+    ) -> DeliveryResult<Lookup> {
+        let current = finder.find_current().await?;
+        if let Some(copy) = current.clone().filter(|object| object.has_origin_of(version)) {
+            if !has_sent && reason == CopyReason::Publication {
+                mark_rare_branch!("a worker finds the copy of an interrupted attempt");
+            }
+            return Ok(Lookup::Found { copy, is_current: true });
+        }
+        if reason == CopyReason::Reordering && version.replaced.is_none() && !has_sent {
+            return Ok(Lookup::Missing { current });
+        }
+        let mut copy = None;
+        if let Some(id) = version.copies.get(self.destination).and_then(|it| it.remote_id.as_ref())
+        {
+            copy = finder.find_by_id(id).await?.filter(|object| object.has_origin_of(version));
+        }
+        if copy.is_none() && (has_sent || self.is_resumed || reason != CopyReason::Publication) {
+            copy = finder.search_versions(version).await?;
+        }
+        Ok(copy
+            .map_or(Lookup::Missing { current }, |copy| Lookup::Found { copy, is_current: false }))
+    }
+
+    async fn send_whole(
+        &self,
+        finder: &CopyFinder,
+        copy: &ObjectInfo,
+        replaced: Option<&RemoteObject>,
+    ) -> DeliveryResult<()> {
+        let (set, register) = (&self.key.set, self.key.register);
+        let _transfer = match copy.size >= MIN_LIMITED_SIZE {
+            true => finder.remote.transfers.acquire().await.ok(),
+            false => None,
+        };
+        // The remote compares the body with its MD5.
+        let body = set.read_object(register, copy, 0..copy.size, PartCheck::CrcOnly).await?;
+        self.confirm_claim().await?;
+        finder.get_client().put_object(&finder.key, copy, replaced, body).await?;
+        count_sent_bytes(self.destination, copy.size);
+        Ok(())
+    }
+}
+
+/// Returns `object` with the attributes of its copy. A replica keeps the id and date of its original.
+fn describe_copy(version: &Version, object: &ObjectInfo, now: Timestamp) -> ObjectInfo {
+    let mut copy = object.clone();
+    let date = humantime::format_rfc3339_millis(object.modified.to_system_time()).to_string();
+    for (name, value) in
+        [(SOURCE_VERSION_HEADER, version.get_origin_id()), (SOURCE_DATE_HEADER, date)]
+    {
+        copy.attributes.headers.entry(name.to_owned()).or_insert(value.into());
+    }
+    copy.attributes.lock.retention = find_binding_retention(object, now);
+    copy
+}

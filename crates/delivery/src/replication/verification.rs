@@ -1,0 +1,128 @@
+//! Compares a copy with its version, and brings its tags and lock up to date.
+
+use barrow_protocol::records::{AttributeChange, CopyReason, Version};
+use barrow_types::{ChecksumAlgorithm, ObjectInfo, Retention, RetentionMode, Timestamp};
+
+use super::QueueRun;
+use super::lookup::CopyFinder;
+use crate::error::{DeliveryError, DeliveryResult};
+use crate::targets::RemoteObject;
+
+impl QueueRun<'_> {
+    /// Succeeds once a read of `copy` has shown the content and the attributes of `version`.
+    pub(super) async fn verify_copy(
+        &self,
+        finder: &CopyFinder,
+        version: &Version,
+        copy: RemoteObject,
+        reason: CopyReason,
+    ) -> DeliveryResult<()> {
+        let Some(object) = &version.object else { return Ok(()) };
+        let (client, key) = (finder.get_client(), &finder.key);
+        if copy.id == "null" && !client.read_bucket(&key.bucket).await?.has_versioning {
+            let reason =
+                format!("the remote bucket {} does not have versioning enabled", key.bucket);
+            return Err(DeliveryError::Mismatch(reason));
+        }
+        if let Some(name) = find_content_difference(object, &copy) {
+            return Err(create_mismatch(&copy, name));
+        }
+        // The other cluster has sent this version, and may have changed its attributes since.
+        if reason == CopyReason::Replica {
+            return Ok(());
+        }
+        let now = self.delivery.gateway.environment.get_timestamp();
+        let changes = list_attribute_changes(finder, object, &copy, now).await?;
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.confirm_claim().await?;
+        for change in &changes {
+            client.change_attributes(key, &copy.id, change).await?;
+        }
+        let changed =
+            finder.find_by_id(&copy.id).await?.ok_or_else(|| create_mismatch(&copy, "id"))?;
+        match list_attribute_changes(finder, object, &changed, now).await?.first() {
+            Some(change) => Err(create_mismatch(&copy, get_attribute_name(change))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn create_mismatch(copy: &RemoteObject, name: &str) -> DeliveryError {
+    DeliveryError::Mismatch(format!("the remote version {} differs in its {name}", copy.id))
+}
+
+pub(super) fn get_attribute_name(change: &AttributeChange) -> &'static str {
+    match change {
+        AttributeChange::Tags(_) => "tags",
+        AttributeChange::Retention { .. } => "retention",
+        AttributeChange::LegalHold(_) => "legal hold",
+    }
+}
+
+/// Returns the name of the first property of the content in which `copy` differs from `object`.
+pub(super) fn find_content_difference(
+    object: &ObjectInfo,
+    copy: &RemoteObject,
+) -> Option<&'static str> {
+    let has_checksum = object.checksum.as_ref().is_none_or(|(_, expected)| {
+        match copy.checksums.iter().find(|it| it.algorithm == expected.algorithm) {
+            Some(actual) => actual == expected,
+            // Objects get this algorithm by default, and older servers do not have it.
+            None => expected.algorithm == ChecksumAlgorithm::Crc64Nvme,
+        }
+    });
+    let properties = [
+        ("size", copy.size == object.size),
+        ("ETag", copy.etag == object.etag.to_string()),
+        ("checksum", has_checksum),
+    ];
+    properties.into_iter().find(|(_, is_equal)| !is_equal).map(|(name, _)| name)
+}
+
+/// Returns the changes that give `copy` the tags and the legal hold of `object`, and at least its
+/// retention. A longer one stays, because the remote's key cannot bypass it.
+pub(super) async fn list_attribute_changes(
+    finder: &CopyFinder,
+    object: &ObjectInfo,
+    copy: &RemoteObject,
+    now: Timestamp,
+) -> DeliveryResult<Vec<AttributeChange>> {
+    let (attributes, mut changes) = (&object.attributes, Vec::new());
+    if let Some(required) = find_binding_retention(object, now)
+        && !copy.lock.retention.is_some_and(|actual| covers_retention(actual, required))
+    {
+        let actual = copy.lock.retention.filter(|actual| actual.until > now).unwrap_or(required);
+        let retention = Some(Retention {
+            mode: if actual.mode == RetentionMode::Compliance {
+                actual.mode
+            } else {
+                required.mode
+            },
+            until: actual.until.max(required.until),
+        });
+        changes.push(AttributeChange::Retention { retention, bypasses_governance: false });
+    }
+    let is_held = attributes.lock.legal_hold == Some(true);
+    if is_held != (copy.lock.legal_hold == Some(true)) {
+        changes.push(AttributeChange::LegalHold(is_held));
+    }
+    if (copy.has_tags || !attributes.tags.is_empty())
+        && finder.get_client().read_tags(&finder.key, &copy.id).await? != attributes.tags
+    {
+        changes.push(AttributeChange::Tags(attributes.tags.clone()));
+    }
+    Ok(changes)
+}
+
+/// A remote refuses a date in the past.
+pub(super) fn find_binding_retention(object: &ObjectInfo, now: Timestamp) -> Option<Retention> {
+    object.attributes.lock.retention.filter(|retention| retention.until > now)
+}
+
+/// Some servers store whole seconds.
+fn covers_retention(actual: Retention, required: Retention) -> bool {
+    (actual.mode == required.mode || actual.mode == RetentionMode::Compliance)
+        && actual.until.0 / 1000 >= required.until.0 / 1000
+}

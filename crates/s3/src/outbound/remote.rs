@@ -1,0 +1,404 @@
+//! The requests of replication to any S3 endpoint, in path style.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use barrow_client::{Client, Credentials, Error, Method, Request, Response, StatusCode, Upload};
+use barrow_config::{RemoteConfig, Secret};
+use barrow_delivery::{Remote, RemoteBucket, RemoteObject, TargetError, TargetResult};
+use barrow_protocol::records::{
+    AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_VERSION_HEADER,
+};
+use barrow_set_client::ObjectStream;
+use barrow_signature::{decode_query, encode_component};
+use barrow_types::{
+    Checksum, ChecksumType, Md5Digest, ObjectAttributes, ObjectInfo, ObjectKey, ObjectLock,
+    PartInfo, PartNumber, Retention,
+};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{StreamExt, TryStreamExt};
+use md5::{Digest, Md5};
+
+use super::create_client;
+use crate::error::S3Error;
+use crate::operations::object_lock::{HOLD_STATES, MODES, format_legal_hold, format_retention};
+use crate::protocol::attributes::{METADATA_PREFIX, encode_metadata_value};
+use crate::protocol::checksum::{
+    ALGORITHM_HEADER, ALGORITHMS, ChecksumFields, TYPE_HEADER, get_names, get_type_name,
+    parse_checksum,
+};
+use crate::protocol::conditions::format_part_etag;
+use crate::protocol::document::{Element, get_choice_name, parse_choice, parse_document};
+use crate::protocol::tags::{format_tagging, parse_tagging};
+use crate::protocol::time::{format_precise_date, parse_deadline};
+use crate::protocol::versions::{DATE_HEADER, LEGAL_HOLD_HEADER, MODE_HEADER, VERSION_HEADER};
+use crate::protocol::xml::XmlWriter;
+
+/// A busy remote may queue a part for this long before it reads the body.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A smaller body is sent without waiting a round trip for `100 Continue`.
+const MIN_ANNOUNCED_SIZE: u64 = 1 << 20;
+/// The first page of a key's versions is short, because other keys with its prefix follow them.
+const PAGE_LENGTHS: [usize; 2] = [16, 1000];
+
+pub struct HttpRemote(Client);
+
+impl HttpRemote {
+    pub fn new(config: &RemoteConfig, secret: &Secret) -> Result<Self, Error> {
+        let credentials = Credentials {
+            access_key: config.access_key.clone(),
+            secret_key: secret.expose_value().to_owned(),
+            region: config.region.clone(),
+        };
+        create_client(&config.endpoint, credentials, config.ca_certificate.clone(), IDLE_TIMEOUT)
+            .map(Self)
+    }
+
+    async fn send_request(&self, operation: &str, request: &Request) -> TargetResult<Response> {
+        self.0.send(request).await.map_err(|error| convert_error(operation, error))
+    }
+
+    /// Returns the root of the response, which may be an error document under status 200.
+    async fn fetch_document(&self, operation: &str, request: &Request) -> TargetResult<Element> {
+        let response = self.send_request(operation, request).await?;
+        match response.parse_error() {
+            Some(error) => Err(convert_error(operation, error)),
+            None => parse_document(&response.body).map_err(convert_parse_error),
+        }
+    }
+
+    async fn send_body(
+        &self,
+        operation: &str,
+        request: Request,
+        (size, md5, checksum): (u64, Md5Digest, Option<&Checksum>),
+        body: ObjectStream,
+    ) -> TargetResult<()> {
+        let request =
+            add_checksum(request.with_header("content-md5", BASE64_STANDARD.encode(md5)), checksum);
+        let request =
+            if size >= MIN_ANNOUNCED_SIZE { request.with_expect_continue() } else { request };
+        let response =
+            self.0.send_stream(request, size, body.map_err(io::Error::other).boxed()).await;
+        response.map(drop).map_err(|error| convert_error(operation, error))
+    }
+}
+
+#[async_trait]
+impl Remote for HttpRemote {
+    async fn read_bucket(&self, bucket: &str) -> TargetResult<RemoteBucket> {
+        let create_request =
+            |name| Request::new(Method::GET, format!("/{bucket}")).with_query(name, "");
+        let versioning =
+            self.fetch_document("GetBucketVersioning", &create_request("versioning")).await?;
+        let has_object_lock = match self.0.send(&create_request("object-lock")).await {
+            Ok(response) => {
+                let root = parse_document(&response.body).map_err(convert_parse_error)?;
+                find_text(&root, "ObjectLockEnabled") == Some("Enabled")
+            }
+            Err(error) if error.get_status().is_some() && !error.is_retryable() => false,
+            Err(error) => return Err(convert_error("GetObjectLockConfiguration", error)),
+        };
+        let has_versioning = find_text(&versioning, "Status") == Some("Enabled");
+        Ok(RemoteBucket { has_versioning, has_object_lock })
+    }
+
+    async fn find_object(
+        &self,
+        key: &ObjectKey,
+        id: Option<&str>,
+    ) -> TargetResult<Option<RemoteObject>> {
+        let create_request = |method| {
+            let request = create_request(method, key).with_header("x-amz-checksum-mode", "ENABLED");
+            id.into_iter().fold(request, |request, id| request.with_query("versionId", id))
+        };
+        let error = match self.0.send(&create_request(Method::HEAD)).await {
+            Ok(response) => return parse_object(&response).map(Some),
+            Err(error) => error,
+        };
+        let error = match error.get_status() {
+            Some(StatusCode::NOT_FOUND) => return Ok(None),
+            // The id is that of a delete marker, or not in the remote's format.
+            Some(StatusCode::METHOD_NOT_ALLOWED | StatusCode::BAD_REQUEST) if id.is_some() => {
+                return Ok(None);
+            }
+            // The response to a HEAD has no body that could name the cause.
+            Some(status) if status.is_client_error() => {
+                let request = create_request(Method::GET).with_header("range", "bytes=0-0");
+                self.0.send(&request).await.err().unwrap_or(error)
+            }
+            _ => error,
+        };
+        Err(convert_error("HeadObject", error))
+    }
+
+    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<(String, u64)>> {
+        let (mut versions, mut marker) = (Vec::new(), None::<String>);
+        let is_key = |text: Option<&str>| {
+            let parameter = format!("key={}", text.unwrap_or_default());
+            decode_query(&parameter).next().is_some_and(|(_, value)| value == key.key.as_bytes())
+        };
+        loop {
+            let mut request = Request::new(Method::GET, format!("/{}", key.bucket))
+                .with_query("versions", "")
+                .with_query("encoding-type", "url")
+                .with_query("prefix", &key.key)
+                .with_query("max-keys", PAGE_LENGTHS[usize::from(marker.is_some())]);
+            if let Some(id) = marker {
+                request =
+                    request.with_query("key-marker", &key.key).with_query("version-id-marker", id);
+            }
+            let page = self.fetch_document("ListObjectVersions", &request).await?;
+            let entries =
+                page.children.iter().filter(|it| matches!(&*it.name, "Version" | "DeleteMarker"));
+            marker = None;
+            for entry in entries {
+                // The key sorts before all others that start with it.
+                if !is_key(find_text(entry, "Key")) {
+                    return Ok(versions);
+                }
+                let id = get_text(entry, "VersionId")?.to_owned();
+                let size = find_text(entry, "Size").filter(|_| entry.name == "Version");
+                versions.extend(size.and_then(|size| Some((id.clone(), size.parse().ok()?))));
+                marker = Some(id);
+            }
+            if marker.is_none() || find_text(&page, "IsTruncated") != Some("true") {
+                return Ok(versions);
+            }
+        }
+    }
+
+    async fn read_tags(&self, key: &ObjectKey, id: &str) -> TargetResult<BTreeMap<String, String>> {
+        let request =
+            create_request(Method::GET, key).with_query("tagging", "").with_query("versionId", id);
+        let response = self.send_request("GetObjectTagging", &request).await?;
+        parse_tagging(&response.body, usize::MAX).map_err(convert_parse_error)
+    }
+
+    async fn change_attributes(
+        &self,
+        key: &ObjectKey,
+        id: &str,
+        change: &AttributeChange,
+    ) -> TargetResult<()> {
+        let (operation, subresource, xml) = match *change {
+            AttributeChange::Tags(ref tags) => {
+                ("PutObjectTagging", "tagging", format_tagging(tags))
+            }
+            AttributeChange::Retention { retention, .. } => {
+                ("PutObjectRetention", "retention", format_retention(retention))
+            }
+            AttributeChange::LegalHold(is_held) => {
+                ("PutObjectLegalHold", "legal-hold", format_legal_hold(is_held))
+            }
+        };
+        let request = create_request(Method::PUT, key)
+            .with_query(subresource, "")
+            .with_query("versionId", id);
+        let document = xml.finish();
+        let request =
+            request.with_header("content-md5", BASE64_STANDARD.encode(Md5::digest(&document)));
+        self.send_request(operation, &request.with_body(document)).await.map(drop)
+    }
+
+    async fn put_object(
+        &self,
+        key: &ObjectKey,
+        object: &ObjectInfo,
+        replaced: Option<&RemoteObject>,
+        body: ObjectStream,
+    ) -> TargetResult<()> {
+        let request = add_attributes(create_request(Method::PUT, key), &object.attributes);
+        let request = match replaced {
+            Some(replaced) => request.with_header("if-match", format!("\"{}\"", replaced.etag)),
+            None => request.with_header("if-none-match", "*"),
+        };
+        let checksum = object.checksum.as_ref().map(|(_, checksum)| checksum);
+        self.send_body("PutObject", request, (object.size, object.etag.md5, checksum), body).await
+    }
+
+    async fn add_delete_marker(
+        &self,
+        key: &ObjectKey,
+        replaced: &RemoteObject,
+    ) -> TargetResult<()> {
+        // Without versioning, the request would delete the object for good.
+        if !self.read_bucket(&key.bucket).await?.has_versioning {
+            let reason =
+                format!("the remote bucket {} does not have versioning enabled", key.bucket);
+            return Err(TargetError::Failed(reason));
+        }
+        let request = create_request(Method::DELETE, key)
+            .with_header("if-match", format!("\"{}\"", replaced.etag));
+        self.send_request("DeleteObject", &request).await.map(drop)
+    }
+
+    async fn create_upload(&self, key: &ObjectKey, object: &ObjectInfo) -> TargetResult<String> {
+        let mut request = add_attributes(create_request(Method::POST, key), &object.attributes);
+        if let Some((checksum_type, checksum)) = &object.checksum {
+            request = request
+                .with_header(ALGORITHM_HEADER, get_names(checksum.algorithm).value)
+                .with_header(TYPE_HEADER, get_type_name(*checksum_type));
+        }
+        let root = self
+            .fetch_document("CreateMultipartUpload", &request.with_query("uploads", ""))
+            .await?;
+        get_text(&root, "UploadId").map(str::to_owned)
+    }
+
+    async fn list_parts(
+        &self,
+        key: &ObjectKey,
+        upload_id: &str,
+    ) -> TargetResult<BTreeMap<PartNumber, Md5Digest>> {
+        let upload =
+            Upload { bucket: key.bucket.clone(), key: key.key.clone(), id: upload_id.into() };
+        let parts =
+            self.0.list_parts(&upload).await.map_err(|it| convert_error("ListParts", it))?;
+        let parse_part = |part: barrow_client::ListedPart| {
+            let md5 = hex::FromHex::from_hex(part.etag.trim_matches('"')).ok()?;
+            Some((part.number.try_into().ok()?, md5))
+        };
+        Ok(parts.into_iter().filter_map(parse_part).collect())
+    }
+
+    async fn upload_part(
+        &self,
+        key: &ObjectKey,
+        upload_id: &str,
+        part: &PartInfo,
+        body: ObjectStream,
+    ) -> TargetResult<()> {
+        let request = create_request(Method::PUT, key).with_query("uploadId", upload_id);
+        let request = request.with_query("partNumber", part.number);
+        self.send_body("UploadPart", request, (part.size, part.md5, part.checksum.as_ref()), body)
+            .await
+    }
+
+    async fn complete_upload(
+        &self,
+        key: &ObjectKey,
+        upload_id: &str,
+        object: &ObjectInfo,
+        parts: &[PartInfo],
+    ) -> TargetResult<()> {
+        let mut xml = XmlWriter::new("CompleteMultipartUpload");
+        for part in parts {
+            xml.add_parent("Part", |xml| {
+                xml.add_element("PartNumber", part.number);
+                xml.add_element("ETag", format_part_etag(part));
+                ChecksumFields::from_part(part.checksum.as_ref()).add_elements(xml);
+            });
+        }
+        let mut request = create_request(Method::POST, key).with_query("uploadId", upload_id);
+        if let Some((checksum_type @ ChecksumType::FullObject, checksum)) = &object.checksum {
+            request = add_checksum(request, Some(checksum))
+                .with_header(TYPE_HEADER, get_type_name(*checksum_type));
+        }
+        self.fetch_document("CompleteMultipartUpload", &request.with_body(xml.finish()))
+            .await
+            .map(drop)
+    }
+
+    async fn abort_upload(&self, key: &ObjectKey, upload_id: &str) -> TargetResult<()> {
+        let request = create_request(Method::DELETE, key).with_query("uploadId", upload_id);
+        match self.send_request("AbortMultipartUpload", &request).await {
+            Err(TargetError::NoSuchUpload) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+}
+
+fn create_request(method: Method, key: &ObjectKey) -> Request {
+    Request::for_object(method, &key.bucket, &key.key)
+        .with_header(REPLICATION_REQUEST_HEADER, "true")
+}
+
+fn add_checksum(request: Request, checksum: Option<&Checksum>) -> Request {
+    match ChecksumFields::from_part(checksum).value {
+        Some((algorithm, text)) => request.with_header(get_names(algorithm).header, text),
+        None => request,
+    }
+}
+
+fn add_attributes(mut request: Request, attributes: &ObjectAttributes) -> Request {
+    for (name, value) in &attributes.headers {
+        let encoded = encode_metadata_value(value).filter(|_| name.starts_with(METADATA_PREFIX));
+        request =
+            request.with_header(name, String::from_utf8_lossy(encoded.as_deref().unwrap_or(value)));
+    }
+    if !attributes.tags.is_empty() {
+        let format_tag =
+            |(name, value)| format!("{}={}", encode_component(name), encode_component(value));
+        request = request.with_header(
+            "x-amz-tagging",
+            Vec::from_iter(attributes.tags.iter().map(format_tag)).join("&"),
+        );
+    }
+    if let Some(Retention { mode, until }) = attributes.lock.retention {
+        request = request
+            .with_header(MODE_HEADER, get_choice_name(MODES, mode))
+            .with_header(DATE_HEADER, format_precise_date(until));
+    }
+    match attributes.lock.legal_hold {
+        Some(is_held) => {
+            request.with_header(LEGAL_HOLD_HEADER, get_choice_name(HOLD_STATES, is_held))
+        }
+        None => request,
+    }
+}
+
+/// `response` is that to a HeadObject.
+fn parse_object(response: &Response) -> TargetResult<RemoteObject> {
+    let get_header = |name| response.get_header(name);
+    let content =
+        get_header("content-length").and_then(|it| it.parse().ok()).zip(get_header("etag"));
+    let (size, etag) = content.ok_or_else(|| {
+        TargetError::Failed("HeadObject: the response has no size or ETag".into())
+    })?;
+    // A composite checksum ends in the number of parts, which the ETag has too.
+    let checksums = ALGORITHMS.into_iter().filter_map(|algorithm| {
+        parse_checksum(algorithm, get_header(get_names(algorithm).header)?.split('-').next()?).ok()
+    });
+    let mode = get_header(MODE_HEADER).and_then(|text| parse_choice(MODE_HEADER, text, MODES).ok());
+    let retention = mode.zip(get_header(DATE_HEADER).and_then(parse_deadline));
+    Ok(RemoteObject {
+        id: get_header(VERSION_HEADER).unwrap_or("null").to_owned(),
+        size,
+        etag: etag.trim_matches('"').to_owned(),
+        checksums: checksums.collect(),
+        source_id: get_header(SOURCE_VERSION_HEADER).map(str::to_owned),
+        has_tags: get_header("x-amz-tagging-count").is_some_and(|count| count != "0"),
+        lock: ObjectLock {
+            retention: retention.map(|(mode, until)| Retention { mode, until }),
+            legal_hold: get_header(LEGAL_HOLD_HEADER).map(|text| text == "ON"),
+        },
+    })
+}
+
+fn find_text<'a>(element: &'a Element, name: &'static str) -> Option<&'a str> {
+    element.select_field(name).find_text().ok().flatten()
+}
+
+fn get_text<'a>(element: &'a Element, name: &'static str) -> TargetResult<&'a str> {
+    element.select_field(name).get_text().map_err(convert_parse_error)
+}
+
+fn convert_parse_error(error: S3Error) -> TargetError {
+    TargetError::Failed(format!("the response is not that of an S3 server: {}", error.message))
+}
+
+fn convert_error(operation: &str, error: Error) -> TargetError {
+    let message = format!("{operation}: {error}");
+    match (error.get_code(), error.get_status()) {
+        ("NoSuchUpload", _) => TargetError::NoSuchUpload,
+        (code, status)
+            if code.starts_with("SlowDown") || status == Some(StatusCode::TOO_MANY_REQUESTS) =>
+        {
+            TargetError::Throttled(message)
+        }
+        _ => TargetError::Failed(message),
+    }
+}

@@ -1,0 +1,127 @@
+"""The other systems that a cluster calls in tests: a webhook receiver, a link and MinIO."""
+
+import json
+import os
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from socketserver import BaseRequestHandler, BaseServer, ThreadingTCPServer
+from tempfile import TemporaryDirectory
+from typing import Any
+from urllib.parse import urlsplit
+
+from cluster import Cluster, find_base_port, wait_until
+
+BUFFER_SIZE = 1 << 18
+
+
+@contextmanager
+def serve_in_thread(server: BaseServer) -> Iterator[Any]:
+    with server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+class Receiver(ThreadingHTTPServer):
+    """Keeps each request that it has acknowledged."""
+
+    request_queue_size = 1024
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), ReceiverConnection)
+        self.url = f"http://127.0.0.1:{self.server_address[1]}/events?token=a%2Fb"
+        self.status = 200
+        self.requests: list[tuple[str, Any, bytes]] = []
+        """The path, headers and body of each."""
+
+    def list_records(self, bucket: str) -> list[dict[str, Any]]:
+        records = [record for *_, body in self.requests for record in json.loads(body)["Records"]]
+        return [record for record in records if record["s3"]["bucket"]["name"] == bucket]
+
+    def wait_for_records(self, bucket: str, count: int) -> list[dict[str, Any]]:
+        wait_until(lambda: len(self.list_records(bucket)) >= count)
+        return self.list_records(bucket)
+
+
+class ReceiverConnection(BaseHTTPRequestHandler):
+    server: Receiver
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["content-length"]))
+        status = self.server.status
+        if status == 200:
+            self.server.requests.append((self.path, self.headers, body))
+        self.send_response(status)
+        self.send_header("content-length", "0")
+        self.end_headers()
+
+    def log_message(self, *_: Any) -> None:
+        pass
+
+
+class Link(ThreadingTCPServer):
+    """Forwards connections to `endpoint`, and breaks them once they have sent `byte_limit`."""
+
+    daemon_threads = True
+    request_queue_size = 1024
+
+    def __init__(self, endpoint: str) -> None:
+        super().__init__(("127.0.0.1", 0), LinkConnection)
+        self.target_port = urlsplit(endpoint).port
+        self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
+        self.sent_bytes = 0
+        self.byte_limit = float("inf")
+
+
+class LinkConnection(BaseRequestHandler):
+    server: Link
+
+    def handle(self) -> None:
+        link = self.server
+        with socket.create_connection(("127.0.0.1", link.target_port)) as target, suppress(OSError):
+            threading.Thread(target=self.forward_responses, args=[target], daemon=True).start()
+            while (data := self.request.recv(BUFFER_SIZE)) and link.sent_bytes < link.byte_limit:
+                link.sent_bytes += len(data)
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def forward_responses(self, target: socket.socket) -> None:
+        with suppress(OSError):
+            while data := target.recv(BUFFER_SIZE):
+                self.request.sendall(data)
+            self.request.shutdown(socket.SHUT_RDWR)
+
+
+@contextmanager
+def run_minio() -> Iterator[Cluster]:
+    port = find_base_port(2)
+    server = Cluster(f"http://127.0.0.1:{port}", "replicator", "short-secret", None, {})
+    environment = {
+        "PATH": os.environ["PATH"],
+        "MINIO_ROOT_USER": server.access_key,
+        "MINIO_ROOT_PASSWORD": server.secret_key,
+        "MINIO_BROWSER": "off",
+        "MINIO_UPDATE": "off",
+        "MINIO_CI_CD": "on",
+    }
+
+    def is_ready() -> bool:
+        with suppress(OSError):
+            return server.send_request("GET", "/minio/health/cluster")[0] == 200
+        return False
+
+    with TemporaryDirectory(prefix="barrow-minio-") as directory:
+        command = ["minio", "server", "--quiet", f"--address=127.0.0.1:{port}", f"{directory}/data"]
+        with subprocess.Popen(command, env={**environment, "HOME": directory}) as process:
+            try:
+                wait_until(is_ready)
+                yield server
+            finally:
+                process.kill()
