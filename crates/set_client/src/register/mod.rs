@@ -92,9 +92,7 @@ impl SetClient {
         };
         let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
         let lock = self.acquire_lock(id, &mut retry).await?;
-        // Only a prepare phase learns of starts before anything is sent. A member that has missed
-        // one would accept an outdated result, and the next round would have to adopt it.
-        let previous = lock.take_committed_round().filter(|_| fence.is_none());
+        let previous = lock.take_committed_round(fence.is_some());
         let result =
             self.run_proposer(id, WRITE_QUORUM, previous, fence, retry, &mut change_payload).await;
         let commit = match result {
@@ -181,6 +179,19 @@ impl SetClient {
             }
             let round_start = Instant::now();
             let round = async {
+                // Only a prepare phase learns of starts before anything is sent. A member that has
+                // missed one would accept an outdated result, and the next round would have to adopt
+                // it. The committed ballot is promised already, so its prepare phase needs no fsync.
+                if let Some(committed) = previous.as_ref().filter(|_| fence.is_some()) {
+                    let prepare = proposer.prepare(committed.ballot);
+                    match self
+                        .run_proposer_phase(id, quorum, &mut proposer, prepare, &mut fence)
+                        .await
+                    {
+                        Err(PhaseError::Preempted(_)) => previous = None,
+                        result => _ = result?,
+                    }
+                }
                 if let Some(committed) = previous.take() {
                     proposer.continue_round(committed);
                 } else {

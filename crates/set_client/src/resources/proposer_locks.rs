@@ -95,12 +95,13 @@ impl ProposerLocks {
 }
 
 impl ProposerLock<'_> {
-    /// Removes the saved round, because it may be continued only once.
-    pub(crate) fn take_committed_round(&self) -> Option<Proposal> {
+    /// Removes the saved round, because it may be continued only once. It may have any age if the
+    /// caller `repeats_prepare`.
+    pub(crate) fn take_committed_round(&self, repeats_prepare: bool) -> Option<Proposal> {
         let mut rounds = self.locks.rounds.lock();
         let (proposal, time) =
             rounds.new.remove(&self.id).or_else(|| rounds.old.remove(&self.id))?;
-        (time.elapsed() < ROUND_LIFETIME).then_some(proposal)
+        (repeats_prepare || time.elapsed() < ROUND_LIFETIME).then_some(proposal)
     }
 
     pub(crate) fn save_committed_round(&self, proposal: Proposal) {
@@ -141,8 +142,8 @@ mod tests {
         assert!(locks.acquire_lock(id, || false).now_or_never().is_none());
 
         lock.save_committed_round(Proposal::default());
-        lock.take_committed_round();
-        assert_eq!(lock.take_committed_round(), None);
+        lock.take_committed_round(false);
+        assert_eq!(lock.take_committed_round(false), None);
         drop(lock);
         assert!(locks.queues.lock().is_empty());
     }
@@ -181,7 +182,7 @@ mod tests {
         lock.save_committed_round(Proposal::default());
         for other_id in [(SetId(1), SetGeneration::FIRST, id), (SetId(0), SetGeneration(1), id)] {
             let other = locks.acquire_lock(other_id, || false).await;
-            assert_eq!(other.take_committed_round(), None);
+            assert_eq!(other.take_committed_round(false), None);
         }
     }
 }
