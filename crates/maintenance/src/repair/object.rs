@@ -19,8 +19,9 @@ use super::inventory::discard_damaged_shards;
 use super::rounds::Round;
 use crate::repair_queue::Lane;
 
-/// Enough to keep the disk writing while the next shards are read behind client traffic.
-const PART_CONCURRENCY: usize = 8;
+/// A third of these read, within the node's memory for rebuilds. The others fill the group of shards
+/// that the disk commits next.
+const PART_CONCURRENCY: usize = 24;
 /// A retry ends after this many parts in a row have failed, and any other attempt after one.
 const MAX_FAILED_PART_COUNT: usize = 16;
 

@@ -50,6 +50,19 @@ impl Window {
         })
     }
 
+    /// Cuts the window into standard windows, each with its blocks of `shards`.
+    pub(crate) fn split_with_shards(
+        self,
+        shards: WindowShards,
+    ) -> impl Iterator<Item = (Self, WindowShards)> {
+        let shard_offset = self.get_shard_range().start;
+        Self::split_range(self.upload, self.part, self.range).map(move |window| {
+            let start = (window.get_shard_range().start - shard_offset) as usize;
+            let range = start..start + window.get_shard_length();
+            (window, shards.each_ref().map(|shard| Some(shard.as_ref()?.slice(range.clone()))))
+        })
+    }
+
     /// Returns the bytes of the 8 shards that the window is decoded from.
     pub(crate) fn get_memory_size(&self) -> usize {
         READ_QUORUM * self.get_shard_length()

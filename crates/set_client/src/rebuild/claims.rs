@@ -13,6 +13,7 @@ use barrow_types::{MemberSet, PartInfo, READ_QUORUM, UploadRef};
 use futures::StreamExt;
 use tokio::time::sleep;
 
+use super::PartRebuild;
 use crate::client::SetClient;
 use crate::error::CallError;
 
@@ -78,7 +79,7 @@ impl SetClient {
             return Ok(RebuildOutcome::default());
         }
         // A claim would expire during this wait.
-        let _memory = self.resources.rebuild_budget.reserve_memory(self.id, class, part.size).await;
+        let memory = self.reserve_rebuild_memory(part, class).await;
         let call = ClaimShard { upload, part: part.clone() };
         let (mut outcome, mut granted) = (RebuildOutcome::default(), MemberSet::EMPTY);
         let mut replies = self.call_members(targets, &call);
@@ -107,9 +108,10 @@ impl SetClient {
 
         // A member that is not known to have its shard may still have it.
         let sources = if sources.len() >= READ_QUORUM { sources } else { !granted };
-        let mut result = self.rebuild_part(upload, part, sources, granted, class).await;
+        let rebuild = PartRebuild { upload, part, targets: granted, class, memory };
+        let mut result = self.rebuild_part(&rebuild, sources).await;
         if result.is_err() && sources != !granted {
-            result = self.rebuild_part(upload, part, !granted, granted, class).await;
+            result = self.rebuild_part(&rebuild, !granted).await;
         }
         outcome.rebuilt = result?;
         outcome.failed = outcome.failed | (granted - outcome.rebuilt);

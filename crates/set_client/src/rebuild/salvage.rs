@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::LARGE_WINDOW_BYTES;
 use super::decoded_body::DecodedBody;
 use super::diagnosis::{create_undecodable_error, find_difference};
 use super::locator::{list_present, locate_wrong_blocks, select_shards};
@@ -26,6 +25,9 @@ use super::recoder::PartRecoder;
 use super::shard_call::RebuiltShardWriter;
 use crate::client::SetClient;
 use crate::read::window::{Window, WindowShards};
+
+/// Reads 4 MiB from each disk.
+const LARGE_WINDOW_BYTES: usize = 32 << 20;
 
 /// Returns a byte range of a shard file, or the reason why it cannot be read.
 pub type RangeReader<'a> =

@@ -12,8 +12,8 @@ use crate::read::window::STANDARD_WINDOW_BYTES;
 
 /// For the rebuilds at the clients' priority, and again for the others, which must not delay them.
 const CLASS_BUDGET_BYTES: usize = 768 << 20;
-/// Leaves room for other sets beside a slow one.
-const SET_BUDGET_BYTES: usize = CLASS_BUDGET_BYTES / 2;
+/// Eight whole parts of 64 MiB keep 11 hard disks reading. The rest is for other sets beside a slow one.
+const SET_BUDGET_BYTES: usize = 640 << 20;
 /// The streams, tasks and padding of a rebuild.
 const OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -23,17 +23,33 @@ type Scope = (bool, Option<SetId>);
 #[derive(Default)]
 pub struct RebuildBudget(Mutex<BTreeMap<Scope, Arc<Semaphore>>>);
 
+/// The share of the budget that one rebuild holds.
+pub struct RebuildMemory {
+    /// The size of the windows that it may read.
+    pub window_bytes: usize,
+    permits: Mutex<Vec<OwnedSemaphorePermit>>,
+}
+
+impl RebuildMemory {
+    /// Lets other rebuilds start, once this one holds no more blocks.
+    pub fn release_memory(&self) {
+        self.permits.lock().clear();
+    }
+}
+
 impl RebuildBudget {
-    /// Waits for the memory to rebuild a part of `size` bytes, which the returned permits hold.
+    /// Waits for the memory to rebuild a part of `size` bytes in windows of `window_bytes`.
     pub async fn reserve_memory(
         &self,
         set: SetId,
         class: IoClass,
         size: u64,
-    ) -> Vec<OwnedSemaphorePermit> {
-        // One window is prefetched, one is decoded, and one is encoded to 12 shards.
-        let window_bytes = size.min(STANDARD_WINDOW_BYTES as u64) as usize;
-        let byte_count = (window_bytes * 7 / 2 + OVERHEAD_BYTES) as u32;
+        window_bytes: usize,
+    ) -> RebuildMemory {
+        // One window is read while the previous one is encoded to 12 shards, in standard windows.
+        let read_bytes = size.min(2 * window_bytes as u64) as usize;
+        let encoded_bytes = read_bytes.min(STANDARD_WINDOW_BYTES) * 3 / 2;
+        let byte_count = (read_bytes + encoded_bytes + OVERHEAD_BYTES) as u32;
         let mut permits = Vec::new();
         for (set, limit) in [(Some(set), SET_BUDGET_BYTES), (None, CLASS_BUDGET_BYTES)] {
             let key = (class == IoClass::Client, set);
@@ -41,7 +57,7 @@ impl RebuildBudget {
                 self.0.lock().entry(key).or_insert_with(|| Semaphore::new(limit).into()).clone();
             permits.extend(semaphore.acquire_many_owned(byte_count).await);
         }
-        permits
+        RebuildMemory { window_bytes, permits: Mutex::new(permits) }
     }
 }
 
@@ -50,18 +66,21 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::read::window::MAX_WINDOW_BYTES;
 
     #[test]
-    fn one_set_takes_half_of_its_class_and_none_of_the_other() {
+    fn one_set_leaves_memory_to_other_sets_and_to_the_other_class() {
         let budget = RebuildBudget::default();
         let reserve_all = |set, class| {
-            let reserve = || budget.reserve_memory(SetId(set), class, u64::MAX).now_or_never();
+            let reserve = || {
+                budget.reserve_memory(SetId(set), class, 64 << 20, MAX_WINDOW_BYTES).now_or_never()
+            };
             Vec::from_iter(std::iter::from_fn(reserve))
         };
         let reservations = [0, 1, 2].map(|set| reserve_all(set, IoClass::Repair));
-        assert_eq!(reservations.each_ref().map(Vec::len), [13, 13, 1]);
-        assert_eq!(reserve_all(0, IoClass::Client).len(), 13);
-        drop(reservations);
-        assert_eq!(reserve_all(2, IoClass::Repair).len(), 13);
+        assert_eq!(reservations.each_ref().map(Vec::len), [8, 2, 0]);
+        assert_eq!(reserve_all(0, IoClass::Client).len(), 8);
+        reservations.iter().flatten().for_each(RebuildMemory::release_memory);
+        assert_eq!(reserve_all(2, IoClass::Repair).len(), 8);
     }
 }
