@@ -32,6 +32,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const RETENTION: Duration = Duration::from_secs(5);
 /// Longer than the pause between two groups of writes on a busy disk.
 const WRITE_IDLE_TIME: Duration = Duration::from_secs(2);
+/// A disk that readers avoid for its backlog sends no newer report, so they try it again after this.
+const READ_BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
 const MAX_HARD_DISK_BYTES_PER_SECOND: u64 = 400_000_000;
 /// A busy hard disk reaches this even in small reads. At this rate a large one takes under 0.5 s.
 const MIN_HARD_DISK_BYTES_PER_SECOND: u64 = 10_000_000;
@@ -76,6 +78,10 @@ struct Observation {
 }
 
 impl Observation {
+    fn is_writing(&self) -> bool {
+        self.load.write_rate.is_some_and(|rate| rate.age < WRITE_IDLE_TIME)
+    }
+
     fn is_newer_than(&self, age: Duration, now: Instant) -> bool {
         self.observed_at.is_some_and(|observed_at| now < observed_at + age)
     }
@@ -114,9 +120,7 @@ impl SetObservations {
     /// Returns the members that are writing shards while a write quorum of the others is not.
     fn find_rebuild_targets(&self, now: Instant) -> MemberSet {
         let observed = self.find_members(Condition::Healthy, now);
-        let is_writing = |&member: &MemberIndex| {
-            self.members[member].load.write_rate.is_some_and(|rate| rate.age < WRITE_IDLE_TIME)
-        };
+        let is_writing = |&member: &MemberIndex| self.members[member].is_writing();
         let writing: MemberSet = observed.iter().filter(is_writing).collect();
         if (observed - writing).len() >= WRITE_QUORUM { writing } else { MemberSet::EMPTY }
     }
@@ -203,6 +207,17 @@ impl SetClient {
         let targets = self.lock_observations().find_rebuild_targets(Instant::now());
         self.refresh_reports(targets);
         targets
+    }
+
+    /// Returns the bytes that each member last had queued, unless one of `members` is writing. Its
+    /// backlog then changes too quickly.
+    pub(crate) fn get_read_backlogs(&self, members: MemberSet) -> Option<[u64; SET_SIZE]> {
+        let (observations, now) = (self.lock_observations(), Instant::now());
+        let is_writing = |member: MemberIndex| observations.members[member].is_writing();
+        let get_backlog = |it: Observation| {
+            if it.is_newer_than(READ_BACKLOG_LIFETIME, now) { it.load.backlog_bytes } else { 0 }
+        };
+        (!members.iter().any(is_writing)).then(|| observations.members.map(get_backlog))
     }
 
     /// Returns whether most members read as slowly as hard disks do, so that large reads pay.

@@ -22,6 +22,8 @@ use crate::retry::Retry;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Limits the influence that one slow set has on the hedging of reads from other sets.
 const MAX_TYPICAL_LATENCY: Duration = Duration::from_millis(500);
+/// A large window decodes a shard instead if its disk has this many more reads queued than another.
+const TOLERATED_READ_COUNT: u64 = 2;
 /// How often unavailable members are asked again while a read is overdue.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -128,6 +130,11 @@ impl SetClient {
         let plan = FetchPlan::new(required, request.sources, holders, health, random_bits);
         if needs_spare {
             plan.with_spare(request.sources - health.failed - health.slow)
+        } else if request.window.is_large()
+            && let Some(backlogs) = self.get_read_backlogs(holders & request.sources)
+        {
+            let tolerance = TOLERATED_READ_COUNT * request.window.get_shard_length() as u64;
+            plan.with_backlogs(backlogs, tolerance)
         } else {
             plan
         }

@@ -7,7 +7,7 @@ use crate::health::SetHealth;
 pub struct FetchPlan {
     /// The members whose shards the caller needs. Any 8 shards substitute for them.
     required: MemberSet,
-    /// Healthy holders.
+    /// The healthy holders that are not much busier than the others.
     preferred: MemberSet,
     /// The members that are worth waiting for to get more than 8 shards. Empty if 8 suffice.
     spare_sources: MemberSet,
@@ -53,6 +53,19 @@ impl FetchPlan {
             unavailable: MemberSet::EMPTY,
             unusable: MemberSet::EMPTY,
         }
+    }
+
+    /// Reads substitutes for the required members whose disks have over `tolerance` more bytes of
+    /// backlog. Readers would otherwise queue at a few disks, and leave others idle.
+    pub fn with_backlogs(mut self, backlogs: [u64; SET_SIZE], tolerance: u64) -> Self {
+        let (required, preferred_count) = (self.required, self.preferred.len());
+        if preferred_count >= READ_QUORUM && required.len() >= READ_QUORUM {
+            self.candidates[..preferred_count].sort_by_key(|&member| {
+                backlogs[member] + if required.contains(member) { 0 } else { tolerance }
+            });
+            self.preferred = self.candidates[..READ_QUORUM].iter().copied().collect();
+        }
+        self
     }
 
     /// Makes the plan get the shards of all `spare_sources` that supply them on time.
@@ -182,6 +195,18 @@ mod tests {
         assert!(plan.start_reads().is_empty() && !plan.is_complete());
         plan.record_success(3);
         assert!(plan.is_complete());
+    }
+
+    #[test]
+    fn idle_holders_replace_only_the_required_members_that_are_much_busier() {
+        let backlogs = [9, 4, 3, 3, 3, 3, 3, 3, 2, 1, 0, 0];
+        let health = SetHealth { slow: (11..12).collect(), ..SetHealth::default() };
+        let mut plan = create_plan(0..8, health).with_backlogs(backlogs, 4);
+        assert_eq!(plan.start_reads(), (1..8).chain([10]).collect());
+        plan.record_unavailable(1);
+        assert_eq!(plan.start_reads(), (9..10).collect());
+        let mut plan = create_plan(0..8, health).with_backlogs(backlogs, 9);
+        assert_eq!(plan.start_reads(), (0..8).collect());
     }
 
     #[test]
