@@ -58,6 +58,8 @@ VARIANTS = dict(
         define_variant("small-parts", "--parts 256-768 --parts-in-flight 10", part_size=8 * MIB),
         define_variant("deleting", "--delete-previous"),
         define_variant("probes", "--probers 4"),
+        # No upload is open after the default window, as on a set that has stored masters for long.
+        define_variant("at-rest", "--parts 36 --masters-per-client 2"),
         define_variant("refill"),
         define_variant("refill-at-peak"),
     ]

@@ -3,7 +3,7 @@
 //! The kernel answers listings and buffered reads from memory long after a device has died. So one
 //! probe reads a block from the device, and another takes a block along the path of a shard. The
 //! second is skipped while real shards are written without errors, which leaves a busy disk one
-//! small read per interval.
+//! small read per interval. It also waits for a break in the reads of a hard disk.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::io::Transfer;
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// A write probe takes a hard disk 60 ms, so one that is busy reading runs it only this often.
+const BUSY_WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The device hangs if no probe of one kind has finished this long after one was started.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 /// Probes overlap, so that one straggler is not a hang. This bounds the threads that a hang takes.
@@ -129,6 +131,12 @@ impl Disk {
         let is_suspect = std::mem::take(&mut state.has_failed_job) || state.write.error.is_some();
         if std::mem::take(&mut state.has_written_shard) && !is_suspect {
             (state.write.started_at, state.write.pending_since) = (Some(Instant::now()), None);
+            return;
+        }
+        let is_recent = |time: Instant| time.elapsed() < BUSY_WRITE_PROBE_INTERVAL;
+        let has_recent_result =
+            state.write.started_at.is_some_and(is_recent) && state.write.running_count == 0;
+        if !is_suspect && has_recent_result && self.0.io.has_seeking_transfers() {
             return;
         }
         let count = if is_suspect { usize::MAX } else { DIRECTORIES_PER_PROBE };

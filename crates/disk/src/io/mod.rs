@@ -188,6 +188,13 @@ impl DiskIo {
         receiver.await.unwrap_or_else(|_| Err(DiskError::Io("the job was aborted".into())))
     }
 
+    /// Lets the next large read start, because the drive has all commands of the running one, and will
+    /// finish them first.
+    pub(crate) fn allow_next_read(&self) {
+        self.0.queue.lock().allow_next_read();
+        self.start_jobs();
+    }
+
     /// Runs a metadata job whose result nobody needs. It is skipped if the queue is full.
     pub(crate) fn spawn_cleanup(&self, job: impl FnOnce(&dyn FileSystem) + Send + 'static) {
         let job: QueuedJob = Box::new(move |file_system, report_outcome| {

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// A write starts when the cache should have at most this much left. It covers a late thread.
 const LEAD_BYTES: u64 = 16 << 20;
 /// Writes start this much faster than the measured rate, so that the drive never runs out of them.
-const RATE_GAIN: f64 = 1.125;
+const RATE_GAIN: f64 = 1.1;
 /// The highest rate of this many groups counts, because other work only ever lowers a sample.
 const SAMPLE_COUNT: usize = 4;
 
@@ -50,6 +50,10 @@ impl Pacer {
             self.rates.push_front(byte_count as f64 / busy_time.as_secs_f64());
             self.rates.truncate(SAMPLE_COUNT);
         }
+        self.forget_cached_writes(now);
+    }
+
+    pub fn forget_cached_writes(&mut self, now: Instant) {
         self.cache_empty_at = now;
     }
 

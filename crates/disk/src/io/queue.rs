@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::rate::{RateEstimator, Sample};
-use super::slices::{Backlog, Group, Slices};
+use super::slices::{Backlog, Group, Slices, compute_read_slice_time};
 use super::{IoClass, Request, Transfer};
 use crate::DiskLoad;
 use crate::budget::{Charge, Demand, DiskAccounts};
@@ -32,16 +32,24 @@ const MAX_QUEUED_JOBS_PER_LANE: usize = 8192;
 
 /// A large read runs alone on a disk that seeks, but keeps other jobs waiting for at most this long.
 const EXCLUSIVE_READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// A small read overtakes the large reads of its lane that have waited for less than this. Their
-/// readers fetch ahead, while a client probably waits for the small one.
-const LARGE_READ_HANDICAP: Duration = Duration::from_secs(2);
 
 const METADATA_LANE: usize = 0;
-const LANE_CLASSES: [IoClass; 5] =
-    [IoClass::Metadata, IoClass::Client, IoClass::Client, IoClass::Repair, IoClass::Scrub];
-/// Shares of a saturated disk, by lane: metadata (unused), client writes, client reads, repair and
-/// scrub. Against client writes alone, repair gets 12% and scrub 3%.
-const LANE_WEIGHTS: [u64; 5] = [1, 28, 28, 4, 1];
+/// Their readers fetch ahead, whereas a client probably waits for a small read.
+const LARGE_READ_LANE: usize = 3;
+const LANE_CLASSES: [IoClass; 6] = [
+    IoClass::Metadata,
+    IoClass::Client,
+    IoClass::Client,
+    IoClass::Client,
+    IoClass::Repair,
+    IoClass::Scrub,
+];
+/// Shares of a saturated disk, by lane: metadata (unused), the writes, small reads and large reads of
+/// clients, repair and scrub. Against client writes alone, repair gets 14% and scrub 3%.
+const LANE_WEIGHTS: [u64; 6] = [1, 56, 56, 56, 9, 2];
+/// What each waiting large read adds to the weight of its lane: about as much as each of the shards
+/// that a saturated disk has queued.
+const LARGE_READ_WEIGHT: u64 = 2;
 
 /// Identifies a job, and orders it in its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +77,8 @@ struct RunningJob {
     started_at: Instant,
     /// The cost of the jobs that started later and finished earlier.
     overtaking_cost: u64,
+    /// Whether this is a large read that the next one may overlap.
+    allows_next_read: bool,
     _thread: Charge,
 }
 
@@ -83,6 +93,8 @@ pub struct Queue<J> {
     job_finished_at: Instant,
     transfer_finished_at: Instant,
     client_active_at: Option<Instant>,
+    /// Scrub does not count, so that it never delays a commit.
+    large_read_started_at: Option<Instant>,
     queued_write_bytes: u64,
     pub slices: Slices,
     /// When the last call of [`Self::start_job`] must be repeated, if no job arrives or ends before.
@@ -107,6 +119,7 @@ impl<J> Queue<J> {
             job_finished_at: now,
             transfer_finished_at: now,
             client_active_at: None,
+            large_read_started_at: None,
             queued_write_bytes: 0,
             slices: Slices::new(now),
             wake_at: None,
@@ -123,22 +136,23 @@ impl<J> Queue<J> {
         let index = match (request.class, request.transfer) {
             (IoClass::Metadata, _) => METADATA_LANE,
             (IoClass::Client, transfer) if transfer.is_write() => 1,
+            (IoClass::Client, transfer) if transfer.is_large_read() => LARGE_READ_LANE,
             (IoClass::Client, _) => 2,
-            (IoClass::Repair, _) => 3,
-            (IoClass::Scrub, _) => 4,
+            (IoClass::Repair, _) => 4,
+            (IoClass::Scrub, _) => 5,
         };
+        let waiting_lanes = self.lanes[METADATA_LANE + 1..].iter().filter(|it| !it.jobs.is_empty());
+        let virtual_time =
+            waiting_lanes.map(|lane| lane.virtual_time).fold(self.virtual_time, u64::min);
         let lane = &mut self.lanes[index];
         if lane.jobs.len() >= MAX_QUEUED_JOBS_PER_LANE {
             return Err(job);
         }
         if lane.jobs.is_empty() {
-            // An idle lane earns no credit.
-            lane.virtual_time = lane.virtual_time.max(self.virtual_time);
+            // An idle lane earns no credit beyond that of the lanes which a group has deferred.
+            lane.virtual_time = lane.virtual_time.max(virtual_time);
         }
-        let is_handicapped = request.class == IoClass::Client && request.transfer.is_large_read();
-        let since =
-            request.since + if is_handicapped { LARGE_READ_HANDICAP } else { Duration::ZERO };
-        let id = JobId { lane: index, since, sequence: self.next_sequence };
+        let id = JobId { lane: index, since: request.since, sequence: self.next_sequence };
         self.next_sequence += 1;
         self.backlog_bytes += request.transfer.get_size();
         self.queued_write_bytes += request.transfer.get_written_size();
@@ -156,16 +170,20 @@ impl<J> Queue<J> {
 
     /// Returns the next job to run, if one may start now.
     pub fn start_job(&mut self, now: Instant) -> Option<(JobId, J)> {
-        self.wake_at = self.slices.update_phase(&self.get_backlog(), now);
+        self.wake_at = self.slices.update_phase(&self.get_backlog(now), now);
         let index = self.select_lane(now)?;
+        let weight = self.get_weight(index);
         let lane = &mut self.lanes[index];
         let (id, (transfer, job)) = lane.jobs.pop_first()?;
         if index != METADATA_LANE {
             self.virtual_time = self.virtual_time.max(lane.virtual_time);
             let cost = get_cost(transfer) + self.slices.get_seek_cost(transfer);
-            lane.virtual_time += cost / LANE_WEIGHTS[index];
+            lane.virtual_time += cost / weight;
             self.queued_write_bytes -= transfer.get_written_size();
             self.slices.record_start(transfer, now);
+            if transfer.is_large_read() && LANE_CLASSES[index] != IoClass::Scrub {
+                self.large_read_started_at = Some(now);
+            }
         }
         let _thread = match index {
             METADATA_LANE => self.accounts.metadata_threads.charge(1),
@@ -176,9 +194,18 @@ impl<J> Queue<J> {
             transfer,
             started_at: now,
             overtaking_cost: 0,
+            allows_next_read: false,
             _thread,
         });
         Some((id, job))
+    }
+
+    /// A few downloads cannot take half of the disk from hundreds of parts, but many can.
+    fn get_weight(&self, index: usize) -> u64 {
+        if index != LARGE_READ_LANE {
+            return LANE_WEIGHTS[index];
+        }
+        LANE_WEIGHTS[index].min((self.lanes[index].jobs.len() as u64 + 1) * LARGE_READ_WEIGHT)
     }
 
     /// Returns 2 if no transfer has finished in the time that a whole window takes, and otherwise
@@ -189,13 +216,17 @@ impl<J> Queue<J> {
         if idle_bytes > WINDOW_BYTES as f64 { 2 } else { 1 }
     }
 
-    fn get_backlog(&self) -> Backlog {
+    fn get_backlog(&self, now: Instant) -> Backlog {
         let has_reads = |(lane, class): (&Lane<J>, IoClass)| {
             matches!(class, IoClass::Client | IoClass::Repair)
                 && lane.get_next_transfer().is_some_and(|transfer| !transfer.is_write())
         };
-        let has_reads = self.lanes.iter().zip(LANE_CLASSES).any(has_reads);
-        Backlog { write_bytes: self.queued_write_bytes, has_reads }
+        let rate = self.read_rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);
+        let read_slice_time = compute_read_slice_time(rate);
+        let has_reads = self.lanes.iter().zip(LANE_CLASSES).any(has_reads)
+            || self.large_read_started_at.is_some_and(|time| now < time + read_slice_time);
+        let read_slice_time = if has_reads { read_slice_time } else { Duration::ZERO };
+        Backlog { write_bytes: self.queued_write_bytes, read_slice_time }
     }
 
     fn list_running_transfers(&self) -> impl Iterator<Item = &RunningJob> + Clone {
@@ -244,15 +275,27 @@ impl<J> Queue<J> {
     }
 
     /// The kernel cuts a large read into dozens of commands. An idle drive runs them in order, with one
-    /// seek. A busy one resumes at whichever is nearest, and needs about four. So it runs alone.
+    /// seek. A busy one resumes at whichever is nearest, and needs about four. So it runs alone,
+    /// until it [allows the next one](Self::allow_next_read).
     fn get_start_time(&self, transfer: Transfer, now: Instant) -> Instant {
         if !self.slices.detector.may_seek() {
             return now;
         }
+        let may_overlap = transfer.is_large_read() && self.list_running_transfers().count() == 1;
         self.list_running_transfers()
             .filter(|job| transfer.is_large_read() || job.transfer.is_large_read())
+            .filter(|job| !(may_overlap && job.allows_next_read))
             .map(|job| job.started_at + EXCLUSIVE_READ_TIMEOUT)
             .fold(self.slices.get_start_time(transfer, now), Instant::max)
+    }
+
+    /// Applies to the oldest running large read that has not called it yet.
+    pub fn allow_next_read(&mut self) {
+        let is_exclusive =
+            |job: &&mut RunningJob| job.transfer.is_large_read() && !job.allows_next_read;
+        if let Some(job) = self.running.iter_mut().find(is_exclusive) {
+            job.allows_next_read = true;
+        }
     }
 
     /// Records the end of a running job. A failed transfer says nothing about the service rate.
@@ -281,6 +324,11 @@ impl<J> Queue<J> {
     pub fn is_busy_seeking(&self) -> bool {
         let has_transfers = self.backlog_bytes > 0 && self.slices.detector.is_known_to_seek();
         has_transfers || self.slices.has_group()
+    }
+
+    /// Returns whether other work would interrupt transfers, on a disk that may seek.
+    pub fn has_seeking_transfers(&self) -> bool {
+        self.backlog_bytes > 0 && self.slices.detector.may_seek()
     }
 
     pub fn is_ready_to_sync(&self, now: Instant) -> bool {

@@ -6,8 +6,8 @@
 //! 2. It starts no transfer while the group is fsynced and committed, so the head stays at the journal.
 //! 3. It reads, until the reading lanes have caught up with their share of the [queue](super::queue).
 //!
-//! A group ends when it is large, or when the disk would otherwise become idle. So the disk is busy
-//! for the whole life of a group, whose duration therefore measures the disk's rate.
+//! A group ends when it is large, when a manifest waits for it, or when the disk would otherwise become
+//! idle. So the disk is busy for nearly the whole life of a group, whose duration measures its rate.
 //!
 //! Sizes stand for time wherever possible, so the same rules hold at any speed of the disk.
 
@@ -19,17 +19,20 @@ use super::pacer::Pacer;
 use super::seek_detector::SeekDetector;
 use super::{IoClass, Transfer};
 
-/// About a second of a hard disk, on which the commit of a group takes 40 ms.
-pub const MAX_GROUP_BYTES: u64 = 192 << 20;
+/// A hard disk writes this in 1.3 s, and commits it in 40 ms.
+pub const MAX_GROUP_BYTES: u64 = 256 << 20;
 /// Ends the group of a disk that has become slow.
 const MAX_GROUP_AGE: Duration = Duration::from_secs(3);
-/// A group ends while the writes that are left amount to this fraction of it. They keep the disk busy
-/// until the group's clients have sent their next parts.
+/// A group ends while the writes that are left amount to this fraction of it, up to the limit below.
+/// They keep the disk busy until the group's clients have sent their next parts.
 const REMAINDER_DIVISOR: u64 = 2;
-/// Without more writes, a group lets this much reading pass, in the hope that some will arrive.
-const MAX_READ_BYTES_PER_IDLE_GROUP: u64 = 64 << 20;
-/// A small read of a client interrupts a group after this many bytes of uninterrupted writing.
-const MIN_WRITE_SLICE_BYTES: u64 = 32 << 20;
+const MAX_REMAINDER_BYTES: u64 = 48 << 20;
+/// Beside reads, a small group stays open for as long as reading this much takes, up to the limit
+/// below. A light load would otherwise spend the readers' time on one commit per shard.
+const READ_SLICE_BYTES: u64 = 80 << 20;
+const MAX_READ_SLICE_TIME: Duration = Duration::from_secs(1);
+/// A small read of a client, or a manifest, interrupts a group only after this many bytes.
+const MIN_SLICE_BYTES: u64 = 32 << 20;
 /// What a hard disk transfers in the time of one seek and half a revolution.
 const SEEK_COST_BYTES: u64 = 2 << 20;
 /// How long the fsyncs of a group wait for running transfers. Later writes join the next group.
@@ -60,13 +63,20 @@ pub struct Slices {
     group: Option<Group>,
     /// The bytes of the open group that were written since the last read.
     slice_bytes: u64,
+    /// Whether a small request waits for the end of the group.
+    pub is_sync_urgent: bool,
 }
 
 /// What the lanes of the queue have waiting.
 pub struct Backlog {
     pub write_bytes: u64,
-    /// Scrub does not count, so that it never delays a commit.
-    pub has_reads: bool,
+    /// Zero unless clients or repair are reading.
+    pub read_slice_time: Duration,
+}
+
+pub fn compute_read_slice_time(read_bytes_per_second: u64) -> Duration {
+    let seconds = READ_SLICE_BYTES as f64 / read_bytes_per_second.max(1) as f64;
+    Duration::from_secs_f64(seconds).min(MAX_READ_SLICE_TIME)
 }
 
 impl Slices {
@@ -77,6 +87,7 @@ impl Slices {
             phase: Phase::Transferring,
             group: None,
             slice_bytes: 0,
+            is_sync_urgent: false,
         }
     }
 
@@ -89,7 +100,7 @@ impl Slices {
     /// Returns whether a job must let the writes of other lanes go first.
     pub fn is_deferred(&self, class: IoClass, transfer: Transfer) -> bool {
         let is_urgent = class == IoClass::Client && !transfer.is_large_read();
-        let may_interrupt = is_urgent && self.slice_bytes >= MIN_WRITE_SLICE_BYTES;
+        let may_interrupt = is_urgent && self.slice_bytes >= MIN_SLICE_BYTES;
         self.detector.may_seek() && !transfer.is_write() && self.slice_bytes > 0 && !may_interrupt
     }
 
@@ -117,11 +128,11 @@ impl Slices {
         if let Transfer::GroupedWrite(_) = transfer {
             self.open_group(now);
         }
-        let size = transfer.get_size();
+        let (size, seek_cost) = (transfer.get_size(), self.get_seek_cost(transfer));
         match &mut self.group {
             Some(group) if transfer.is_write() => {
                 group.written_bytes += size;
-                self.slice_bytes += size;
+                self.slice_bytes += size + seek_cost;
                 self.pacer.record_write(size, now);
             }
             Some(group) => {
@@ -160,17 +171,24 @@ impl Slices {
     }
 
     fn compute_due_time(&self, group: &Group, backlog: &Backlog, now: Instant) -> Instant {
-        if group.written_bytes >= MAX_GROUP_BYTES || !self.detector.may_seek() {
+        let has_had_slice =
+            group.written_bytes + group.read_bytes >= MIN_SLICE_BYTES || backlog.write_bytes == 0;
+        if group.written_bytes >= MAX_GROUP_BYTES
+            || self.is_sync_urgent && has_had_slice
+            || !self.detector.may_seek()
+        {
             return now;
         }
         let deadline = group.opened_at + MAX_GROUP_AGE;
-        let prefers_reads = backlog.has_reads && group.read_bytes < MAX_READ_BYTES_PER_IDLE_GROUP;
-        match (group.written_bytes / REMAINDER_DIVISOR).checked_sub(backlog.write_bytes) {
-            Some(cached_bytes) if !prefers_reads => {
-                deadline.min(self.pacer.predict_drain_time(cached_bytes, now))
-            }
-            _ => deadline,
+        let remainder_bytes = (group.written_bytes / REMAINDER_DIVISOR).min(MAX_REMAINDER_BYTES);
+        let Some(cached_bytes) = remainder_bytes.checked_sub(backlog.write_bytes) else {
+            return deadline;
+        };
+        let mut due_at = self.pacer.predict_drain_time(cached_bytes, now);
+        if group.written_bytes < MIN_SLICE_BYTES {
+            due_at = due_at.max(group.opened_at + backlog.read_slice_time);
         }
+        due_at.min(deadline)
     }
 
     pub fn is_ready_to_sync(&self, has_running_transfers: bool, now: Instant) -> bool {
@@ -179,11 +197,12 @@ impl Slices {
 
     /// Takes the group, whose fsyncs start now.
     pub fn begin_sync(&mut self) -> Option<Group> {
-        (self.phase, self.slice_bytes) = (Phase::Syncing, 0);
+        (self.phase, self.slice_bytes, self.is_sync_urgent) = (Phase::Syncing, 0, false);
         self.group.take()
     }
 
-    pub fn resume_transfers(&mut self) {
+    pub fn resume_transfers(&mut self, now: Instant) {
+        self.pacer.forget_cached_writes(now);
         self.phase = Phase::Transferring;
     }
 }

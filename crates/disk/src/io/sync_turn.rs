@@ -27,6 +27,17 @@ impl DiskIo {
         self.0.queue.lock().is_busy_seeking()
     }
 
+    /// Returns whether a job that can wait would interrupt the transfers of a hard disk.
+    pub(crate) fn has_seeking_transfers(&self) -> bool {
+        self.0.queue.lock().has_seeking_transfers()
+    }
+
+    /// Ends the current group early, because a small request waits for its commit.
+    pub(crate) fn expedite_sync(&self) {
+        self.0.queue.lock().slices.is_sync_urgent = true;
+        self.start_jobs();
+    }
+
     /// Waits until the current group is due and its writes have finished.
     pub(crate) async fn wait_for_sync_turn(&self) -> (SyncTurn<'_>, Group) {
         let turn = SyncTurn(self);
@@ -51,15 +62,20 @@ impl DiskIo {
         self.0.queue.lock().finish_sync(group, shard_count, Instant::now());
     }
 
-    /// Fsyncs the new `file`, and measures the device by that. `has_turn` says that no transfer runs.
-    pub(crate) fn sync_and_measure(&self, file: &dyn File, has_turn: bool) -> io::Result<()> {
+    /// Fsyncs the new `file`, and measures the device by that. `turn_started_at` is present if no transfer
+    /// has run since then. Other fsyncs may have done the work of this one meanwhile.
+    pub(crate) fn sync_and_measure(
+        &self,
+        file: &dyn File,
+        turn_started_at: Option<Instant>,
+    ) -> io::Result<()> {
         let time_sync = || {
             let started_at = Instant::now();
             file.sync_data().map(|()| started_at.elapsed())
         };
-        let first = time_sync()?;
+        let first = turn_started_at.map_or(Duration::ZERO, |time| time.elapsed()) + time_sync()?;
         let mut second: Option<Duration> = None;
-        for _ in 0..if has_turn { MAX_REPEAT_COUNT } else { 0 } {
+        for _ in 0..if turn_started_at.is_some() { MAX_REPEAT_COUNT } else { 0 } {
             let shortest = second.unwrap_or(first);
             if shortest >= SLOW_SYNC_TIME {
                 second = Some(shortest.min(time_sync()?));
@@ -72,7 +88,7 @@ impl DiskIo {
 
 impl Drop for SyncTurn<'_> {
     fn drop(&mut self) {
-        self.0.0.queue.lock().slices.resume_transfers();
+        self.0.0.queue.lock().slices.resume_transfers(Instant::now());
         // The task of another opening of the disk must repeat its request.
         self.0.0.ready_to_sync.notify_waiters();
         self.0.start_jobs();

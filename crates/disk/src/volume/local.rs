@@ -222,21 +222,20 @@ impl LocalFile {
         });
     }
 
-    /// Submits all reads of an uncached range at once, so that a hard disk serves them in one pass.
-    /// The kernel's read-ahead would submit 128 KiB at a time, between the requests of others.
+    fn is_uncached(&self, offset: u64) -> bool {
+        let mut byte = [0];
+        let buffers = &mut [IoSliceMut::new(&mut byte)];
+        rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT)
+            == Err(Errno::AGAIN)
+    }
+
+    /// Submits all reads of a range at once, so that a hard disk serves them in one pass. The kernel's
+    /// read-ahead would submit 128 KiB at a time, between the requests of others.
     fn prefetch_range(&self, offset: u64, length: usize) {
-        let is_uncached = || {
-            let mut byte = [0];
-            let buffers = &mut [IoSliceMut::new(&mut byte)];
-            rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT)
-                == Err(Errno::AGAIN)
-        };
-        if length > PREFETCH_STEP_BYTES && is_uncached() {
-            let end = offset + length as u64;
-            for start in (offset..end).step_by(PREFETCH_STEP_BYTES) {
-                let step = NonZero::new((end - start).min(PREFETCH_STEP_BYTES as u64));
-                let _ = rustix::fs::fadvise(&self.file, start, step, Advice::WillNeed);
-            }
+        let end = offset + length as u64;
+        for start in (offset..end).step_by(PREFETCH_STEP_BYTES) {
+            let step = NonZero::new((end - start).min(PREFETCH_STEP_BYTES as u64));
+            let _ = rustix::fs::fadvise(&self.file, start, step, Advice::WillNeed);
         }
     }
 
@@ -279,8 +278,20 @@ impl File for LocalFile {
         self.file.read_exact_at(buffer, offset)
     }
 
+    /// A drive that has all commands of the range before it seeks starts with the nearest, and must
+    /// return for the earlier ones. So they are submitted only once its head is at the start.
+    fn start_sequential_read(&self, offset: u64, length: usize) {
+        self.prefetch_range(offset, length.min(PREFETCH_STEP_BYTES));
+        if self.file.read_at(&mut [0], offset).is_ok() {
+            self.prefetch_range(offset, length);
+            let _ = self.file.read_at(&mut [0], offset + length as u64 / 2);
+        }
+    }
+
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
-        self.prefetch_range(offset, length);
+        if length > PREFETCH_STEP_BYTES && self.is_uncached(offset) {
+            self.prefetch_range(offset, length);
+        }
         FileBytes::read_file(&self.file, offset, length)
     }
 

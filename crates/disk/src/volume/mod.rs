@@ -99,6 +99,10 @@ pub trait File: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Has a hard disk read `length` bytes into the page cache with one seek, and returns when half
+    /// of them have arrived. The read that follows reports any error.
+    fn start_sequential_read(&self, _offset: u64, _length: usize) {}
+
     /// Reads `length` bytes that are to be sent to another node.
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
         let mut buffer = vec![0; length];

@@ -126,6 +126,10 @@ impl File for RetryingFile {
         )
     }
 
+    fn start_sequential_read(&self, offset: u64, length: usize) {
+        self.file.start_sequential_read(offset, length);
+    }
+
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
         add_path(
             &self.path,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use barrow_types::{PartInfo, PartNumber, UploadRef};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::commit::PendingCommit;
@@ -24,7 +24,7 @@ pub struct Directory {
     /// Held by the job that reads or changes the directory.
     pub lock: Arc<tokio::sync::Mutex<()>>,
     pub state: Mutex<DirectoryState>,
-    pub writer_finished: Notify,
+    pub writer_finished: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ impl Directory {
             upload,
             lock: Arc::default(),
             state: Mutex::default(),
-            writer_finished: Notify::new(),
+            writer_finished: watch::Sender::default(),
         }
     }
 
@@ -61,22 +61,18 @@ impl Directory {
         state.unsynced.is_empty() && state.expires_at.is_none_or(|time| time <= now)
     }
 
-    /// Waits until none of `parts`, which are in ascending order, is in progress and uncommitted.
-    pub async fn wait_for_writers(&self, parts: &[PartInfo]) {
-        let has_pending_part = || {
-            let Inventory { in_progress, committed, .. } = &self.state.lock().inventory;
-            in_progress.iter().any(|attempt| {
-                let index = parts.binary_search_by_key(attempt, |part| (part.number, part.version));
-                index.is_ok_and(|index| committed.binary_search(&parts[index]).is_err())
-            })
-        };
-        loop {
-            let finished = self.writer_finished.notified();
-            if !has_pending_part() {
-                return;
-            }
-            finished.await;
-        }
+    /// Returns whether one of `parts`, which are in ascending order, is in progress and uncommitted.
+    pub fn has_writer(&self, parts: &[PartInfo]) -> bool {
+        let Inventory { in_progress, committed, .. } = &self.state.lock().inventory;
+        in_progress.iter().any(|attempt| {
+            let index = parts.binary_search_by_key(attempt, |part| (part.number, part.version));
+            index.is_ok_and(|index| committed.binary_search(&parts[index]).is_err())
+        })
+    }
+
+    /// Returns whether a manifest waits for shards of this upload.
+    pub fn is_awaited(&self) -> bool {
+        self.writer_finished.receiver_count() > 0
     }
 
     pub fn get_cached_part(&self, number: PartNumber) -> Option<Inventory> {

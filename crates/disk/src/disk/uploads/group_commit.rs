@@ -3,7 +3,7 @@
 //! An fsync of a new file makes a hard disk seek to the file system's journal and back, which takes
 //! almost as long as writing a shard of 8 MiB. One journal write covers every file that is complete
 //! by then. So written files wait until the disk's scheduler ends their group. They are then fsynced
-//! together, and renamed together with the markers that have arrived meanwhile.
+//! together, and renamed together. Manifests and markers use the same visit to the journal.
 //!
 //! Transfers pause for that, but only for a limited time, so a stuck fsync does not stop reads.
 //! It does stop later groups, because their fsyncs need its result.
@@ -18,8 +18,8 @@ use std::time::Duration;
 use barrow_types::{Limit, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, timeout};
 
 use super::commit::CommitRequester;
 use super::directory::Directory;
@@ -47,6 +47,8 @@ struct State {
     members: Vec<Member>,
     /// The directories whose pending commits wait for the next group.
     directories: BTreeMap<UploadRef, Arc<Directory>>,
+    /// The callers of [`Disk::wait_for_pause`].
+    pause_requests: Vec<oneshot::Sender<PauseGuard>>,
     /// The size of `members` and of the groups whose fsyncs are running.
     unsynced_bytes: u64,
     /// The writes that have not started.
@@ -54,6 +56,11 @@ struct State {
     /// Whether a write has ended since the last group, even if it has failed.
     has_new_write: bool,
     has_task: bool,
+}
+
+/// A group starts its commit when all of these are dropped.
+pub struct PauseGuard {
+    _sender: mpsc::Sender<()>,
 }
 
 struct Member {
@@ -89,6 +96,19 @@ impl Disk {
             self.start_group_task(state);
         }
         is_busy
+    }
+
+    /// Ends the group of a busy hard disk early, and waits until its transfers have paused. The
+    /// caller's fsyncs then neither wait for new writes nor leave the journal for them.
+    pub(super) async fn wait_for_pause(&self) -> Option<PauseGuard> {
+        if !self.0.io.is_busy_seeking() {
+            return None;
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.0.uploads.group_commit.state.lock().pause_requests.push(sender);
+        self.0.io.expedite_sync();
+        self.start_group_task(self.0.uploads.group_commit.state.lock());
+        receiver.await.ok()
     }
 
     fn start_group_task(&self, mut state: MutexGuard<State>) {
@@ -158,7 +178,9 @@ async fn run_groups(disk: Disk) {
     loop {
         {
             let mut state = group_commit.state.lock();
-            state.has_task = state.has_new_write || !state.directories.is_empty();
+            state.has_task = state.has_new_write
+                || !state.directories.is_empty()
+                || !state.pause_requests.is_empty();
             if !state.has_task {
                 return;
             }
@@ -178,10 +200,33 @@ async fn run_groups(disk: Disk) {
 
 /// Fsyncs the files of `members`, and commits every directory that has asked for it by then.
 async fn commit_group(disk: Disk, group: Group, members: Vec<Member>) {
-    let mut directories = Vec::new();
-    if !members.is_empty() {
-        directories = receive_commit_requests(sync_members(&disk, &group, members).await).await;
+    let started_at = Instant::now();
+    let has_paused = serve_pause_requests(&disk).await;
+    if members.is_empty() || !has_paused {
+        // The drive still empties its cache, so creating the markers now takes none of its time. After a
+        // manifest it would take one more write of the journal.
+        commit_waiting_directories(&disk, Vec::new()).await;
     }
+    if !members.is_empty() {
+        let requests = sync_members(&disk, &group, members, started_at).await;
+        commit_waiting_directories(&disk, receive_commit_requests(requests).await).await;
+    }
+}
+
+/// Returns once the callers of [`Disk::wait_for_pause`] have finished, and whether there were any.
+async fn serve_pause_requests(disk: &Disk) -> bool {
+    let requests = std::mem::take(&mut disk.0.uploads.group_commit.state.lock().pause_requests);
+    let (has_requests, (sender, mut receiver)) = (!requests.is_empty(), mpsc::channel(1));
+    for request in requests {
+        _ = request.send(PauseGuard { _sender: sender.clone() });
+    }
+    drop(sender);
+    receiver.recv().await;
+    has_requests
+}
+
+/// Commits `directories`, and those that wait for the next group.
+async fn commit_waiting_directories(disk: &Disk, mut directories: Vec<Arc<Directory>>) {
     let waiting = std::mem::take(&mut disk.0.uploads.group_commit.state.lock().directories);
     directories.extend(waiting.into_values());
     if !directories.is_empty() {
@@ -194,11 +239,12 @@ async fn sync_members(
     disk: &Disk,
     group: &Group,
     members: Vec<Member>,
+    started_at: Instant,
 ) -> Vec<oneshot::Receiver<Arc<Directory>>> {
     let size: u64 = members.iter().map(|member| member.size).sum();
     let (files, senders): (Vec<_>, Vec<_>) =
         members.into_iter().map(|member| (member.file, member.sender)).collect();
-    let result = sync_files(disk, files).await;
+    let result = sync_files(disk, files, started_at).await;
     if result.is_ok() {
         disk.0.io.record_sync(group, senders.len());
     }
@@ -241,16 +287,22 @@ async fn receive_commit_requests(
 
 /// One failure fails all `files`: a device that has failed a flush may have dropped any of their data,
 /// and its next flush can still succeed. Each job also closes its files, which may block.
-async fn sync_files(disk: &Disk, mut files: Vec<Box<dyn File>>) -> DiskResult<()> {
+async fn sync_files(
+    disk: &Disk,
+    mut files: Vec<Box<dyn File>>,
+    started_at: Instant,
+) -> DiskResult<()> {
     // On a hard disk, the first fsync does the work of the others too.
     let first_job = disk.run_job(IoClass::Metadata, move |disk, _| {
         let first = files.pop().expect("the caller has a member");
-        disk.0.io.sync_and_measure(&*first, true)?;
+        disk.0.io.sync_and_measure(&*first, Some(started_at))?;
+        if disk.0.io.may_seek() {
+            files.drain(..).try_for_each(|file| file.sync_data())?;
+        }
         Ok(files)
     });
     let mut files = first_job.await?;
-    let job_count = if disk.0.io.may_seek() { 1 } else { SYNC_JOB_COUNT.get() };
-    let batch_size = files.len().div_ceil(job_count);
+    let batch_size = files.len().div_ceil(SYNC_JOB_COUNT.get());
     let mut jobs = Vec::new();
     while !files.is_empty() {
         let batch = files.split_off(files.len().saturating_sub(batch_size));

@@ -4,6 +4,7 @@ mod audit;
 mod manifests;
 
 use std::io::ErrorKind;
+use std::iter::once;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -15,7 +16,7 @@ use super::directory::DirectoryAccess;
 use crate::disk::OpenDisk;
 use crate::files::ignore_error;
 use crate::format::{ShardFooter, UploadFile};
-use crate::io::{Request, Transfer};
+use crate::io::{MIN_LARGE_READ_BYTES, Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 const MAX_READ_SIZE: u64 = 64 << 20;
@@ -38,6 +39,10 @@ impl Disk {
             let read = |kind: fn(PartInfo) -> UploadFile| -> DiskResult<_> {
                 let path = kind(part.clone()).get_path(upload);
                 let file = file_system.open_file(&path, OpenMode::Read)?;
+                if size >= MIN_LARGE_READ_BYTES && disk.0.io.may_seek() {
+                    file.start_sequential_read(range.start, size as usize);
+                    disk.0.io.allow_next_read();
+                }
                 Ok(file.read_for_sending(range.start, size as usize)?)
             };
             read(UploadFile::Shard).or_else(|error| {
@@ -162,7 +167,10 @@ fn verify_range(
         return Err(DiskError::Corrupt(path));
     }
     let identity = PartIdentity::new(upload.id, part.number, part.version);
-    for step in split_range(range, VERIFICATION_STEP_SIZE) {
+    // One block is one command, which brings the head to the start of the range.
+    let first_block = range.start..range.end.min(range.start + STORED_BLOCK_SIZE as u64);
+    let later_steps = split_range(first_block.end..range.end, VERIFICATION_STEP_SIZE);
+    for step in once(first_block).chain(later_steps.filter(|step| !step.is_empty())) {
         let is_last = step.end == footer.get_offset();
         let read_end = if is_last { file_size } else { step.end };
         let buffer = file.read_from_device(step.start, (read_end - step.start) as usize)?;

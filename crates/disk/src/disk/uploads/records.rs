@@ -5,6 +5,7 @@ use std::time::Duration;
 use barrow_types::encoding::Versioned;
 use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
+use tokio::time::timeout;
 
 use super::directory::DirectoryAccess;
 use crate::files::read_record_file;
@@ -47,9 +48,8 @@ impl Disk {
         if let Some(part) = self.audit_shards(upload, manifest.parts.clone()).await?.first() {
             return Err(DiskError::Io(format!("the shard of part {} is unreadable", part.number)));
         }
-        let directory = self.0.uploads.get_directory(upload);
-        let _ =
-            tokio::time::timeout(WRITER_TIMEOUT, directory.wait_for_writers(&manifest.parts)).await;
+        let _ = timeout(WRITER_TIMEOUT, self.wait_for_writers(upload, &manifest.parts)).await;
+        let _pause = self.wait_for_pause().await;
         self.access_directory(upload, move |access| {
             let files = access.load_files()?;
             let shards = manifest.parts.into_iter().map(UploadFile::Shard);
@@ -59,6 +59,16 @@ impl Disk {
             }
         })
         .await
+    }
+
+    /// Waits for the uncommitted shards of `parts`. Each ends its group early once it is written.
+    async fn wait_for_writers(&self, upload: UploadRef, parts: &[PartInfo]) {
+        let directory = self.0.uploads.get_directory(upload);
+        let mut writer_finished = directory.writer_finished.subscribe();
+        if directory.has_writer(parts) {
+            self.0.io.expedite_sync();
+        }
+        let _ = writer_finished.wait_for(|()| !directory.has_writer(parts)).await;
     }
 
     /// Returns the encoded manifest, verified against `hash`.

@@ -79,7 +79,7 @@ impl Drop for TemporaryShard {
             state.inventory.in_progress.remove(index);
         }
         drop(state);
-        self.directory.writer_finished.notify_waiters();
+        self.directory.writer_finished.send_replace(());
         if *self.exists.get_mut() {
             let (path, file) = (std::mem::take(&mut self.path), self.file.get_mut().take());
             self.disk.abandon_file(path, file);
@@ -273,7 +273,7 @@ impl ShardWriter {
             None
         } else if !self.shard.disk.0.io.may_seek() {
             let write = self.write_pages(Transfer::Write, |shard, write| {
-                Ok(shard.disk.0.io.sync_and_measure(&*write()?, false)?)
+                Ok(shard.disk.0.io.sync_and_measure(&*write()?, None)?)
             });
             write.await?;
             None
@@ -281,7 +281,11 @@ impl ShardWriter {
             let grouped = GroupedWrite::new(&self.shard.disk, self.buffer.get_size());
             let write =
                 self.write_pages(Transfer::GroupedWrite, |_, write| grouped.run_write(write));
-            Some(write.await?.wait_until_synced().await?)
+            let pending = write.await?;
+            if self.shard.directory.is_awaited() {
+                self.shard.disk.0.io.expedite_sync();
+            }
+            Some(pending.wait_until_synced().await?)
         };
         Ok(StagedShard { shard: self.shard, part, requester })
     }

@@ -129,7 +129,7 @@ impl Model {
     fn run_commit(&mut self, outcome: &mut Outcome) {
         if let Some((_, group, count)) = self.commit.take_if(|(end, ..)| *end <= self.now) {
             self.queue.finish_sync(&group, count, self.now);
-            self.queue.slices.resume_transfers();
+            self.queue.slices.resume_transfers(self.now);
             outcome.group_sizes.push(count);
         }
         if self.commit.is_none() && self.unsynced_count > 0 {
@@ -167,7 +167,8 @@ fn lone_shard_is_committed_without_leaving_the_disk_idle() {
 fn pacing_follows_a_disk_that_recovers_from_a_long_slowdown() {
     let mut model = Model::create_saturated();
     model.rate = MEDIA_RATE / 20.0;
-    model.advance_time(90 * SECOND);
+    // Four full groups at that rate replace every sample of the pacer.
+    model.advance_time(120 * SECOND);
     model.rate = MEDIA_RATE;
     model.advance_time(8 * SECOND);
     let outcome = model.advance_time(20 * SECOND);
@@ -176,7 +177,7 @@ fn pacing_follows_a_disk_that_recovers_from_a_long_slowdown() {
 
 #[test]
 fn large_reads_run_one_at_a_time_and_get_their_lanes_share_between_full_groups() {
-    for (job, expected_share) in [(READ, 0.45..0.55), (REPAIR_READ, 0.10..0.14)] {
+    for (job, expected_share) in [(READ, 0.45..0.55), (REPAIR_READ, 0.12..0.16)] {
         let mut model = Model::create_saturated();
         model.submit_jobs(job, 2000);
         let outcome = model.advance_time(60 * SECOND);
@@ -184,8 +185,49 @@ fn large_reads_run_one_at_a_time_and_get_their_lanes_share_between_full_groups()
         let share = outcome.read_latencies.len() as f64 * read_time / 60.0;
         assert!(expected_share.contains(&share), "{job:?} has {share} of the time");
         assert_eq!(outcome.max_running_read_count, 1);
-        assert!(outcome.group_sizes.iter().all(|&size| size >= 24), "{:?}", outcome.group_sizes);
+        assert!(outcome.group_sizes.iter().all(|&size| size >= 32), "{:?}", outcome.group_sizes);
     }
+}
+
+#[test]
+fn share_of_large_reads_grows_with_their_number() {
+    for (waiting_count, expected_share) in [(2, 0.04..0.12), (6, 0.13..0.22), (40, 0.42..0.55)] {
+        let (mut model, mut read_count) = (Model::create_saturated(), 0);
+        model.submit_jobs(READ, waiting_count);
+        for _ in 0..6000 {
+            let finished_count = model.advance_time(10 * STEP).read_latencies.len();
+            model.submit_jobs(READ, finished_count);
+            read_count += finished_count;
+        }
+        let read_time = SEEK_TIME.as_secs_f64() + SHARD_SIZE as f64 / MEDIA_RATE;
+        let share = read_count as f64 * read_time / 60.0;
+        assert!(expected_share.contains(&share), "{waiting_count} reads have {share} of the time");
+    }
+}
+
+#[test]
+fn only_one_large_read_overlaps_another_and_only_once_that_allows_it() {
+    let mut model = Model::new();
+    model.submit_jobs(READ, 3);
+    let (first, _) = model.queue.start_job(model.now).unwrap();
+    assert!(model.queue.start_job(model.now).is_none());
+    model.queue.allow_next_read();
+    assert!(model.queue.start_job(model.now).is_some());
+    model.queue.allow_next_read();
+    assert!(model.queue.start_job(model.now).is_none());
+    model.queue.finish_job(first, true, model.now);
+    assert!(model.queue.start_job(model.now).is_some());
+}
+
+#[test]
+fn urgent_syncs_end_each_group_after_one_slice() {
+    let (mut model, mut group_sizes) = (Model::create_saturated(), Vec::new());
+    for _ in 0..3000 {
+        model.queue.slices.is_sync_urgent = true;
+        group_sizes.extend(model.advance_time(STEP).group_sizes);
+    }
+    assert!(group_sizes.len() > 10, "{group_sizes:?}");
+    assert!(group_sizes[2..].iter().all(|&size| size == 4), "{group_sizes:?}");
 }
 
 #[test]
@@ -206,15 +248,18 @@ fn small_read_waits_neither_for_a_group_nor_for_large_reads() {
 
 #[test]
 fn shards_of_a_light_load_share_commits_while_repair_needs_the_disk() {
-    let mut model = Model::new();
-    model.submit_jobs(REPAIR_READ, 2000);
-    let mut group_sizes = Vec::new();
-    for _ in 0..200 {
-        model.submit_jobs(WRITE, 1);
-        group_sizes.extend(model.advance_time(Duration::from_millis(107)).group_sizes);
+    // Reads are always waiting in the first case, and only now and then in the second.
+    for (initial_read_count, added_read_count) in [(2000, 0), (3, 1)] {
+        let (mut model, mut group_sizes) = (Model::new(), Vec::new());
+        model.submit_jobs(REPAIR_READ, initial_read_count);
+        for index in 0..200 {
+            model.submit_jobs(WRITE, 1);
+            model.submit_jobs(REPAIR_READ, added_read_count * (index % 2));
+            group_sizes.extend(model.advance_time(Duration::from_millis(107)).group_sizes);
+        }
+        assert!(group_sizes.iter().sum::<usize>() >= 190, "{group_sizes:?}");
+        assert!(group_sizes.iter().all(|size| (4..=10).contains(size)), "{group_sizes:?}");
     }
-    assert!(group_sizes.iter().sum::<usize>() >= 190, "{group_sizes:?}");
-    assert!(group_sizes.iter().all(|size| (4..=10).contains(size)), "{group_sizes:?}");
 }
 
 #[test]

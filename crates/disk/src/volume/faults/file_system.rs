@@ -131,6 +131,10 @@ impl File for FaultyFile {
         self.begin_operation(operation)?.read_exact_at(buffer, offset)
     }
 
+    fn start_sequential_read(&self, offset: u64, length: usize) {
+        self.inner.start_sequential_read(offset, length);
+    }
+
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
         let operation = Operation::Transfer { size: length as u64, starts_shard: false };
         self.begin_operation(operation)?.read_for_sending(offset, length)

@@ -81,13 +81,13 @@ async fn disk_uses_groups_only_while_it_seeks() {
         writer.stage(part.clone()).await.unwrap().requester.is_some()
     };
     wait_until(|| {
-        io.sync_and_measure(&FakeFile(|| Ok(())), false).unwrap();
+        io.sync_and_measure(&FakeFile(|| Ok(())), None).unwrap();
         !io.may_seek()
     })
     .await;
     assert!(!is_shard_grouped().await);
     wait_until(|| {
-        io.sync_and_measure(&create_hard_disk_file(), true).unwrap();
+        io.sync_and_measure(&create_hard_disk_file(), Some(Instant::now())).unwrap();
         io.may_seek()
     })
     .await;
@@ -112,6 +112,25 @@ async fn marker_waits_for_an_open_group_which_a_failed_write_also_ends() {
     assert!(disk.0.io.is_busy_seeking());
     assert!(grouped.run_write(|| Err(DiskError::Full)).is_err());
     wait_until(|| !disk.0.io.is_busy_seeking()).await;
+}
+
+#[tokio::test]
+async fn group_starts_its_fsyncs_only_after_the_pause_that_was_requested() {
+    let fixture = Fixture::new().await;
+    let (disk, is_synced) = (&fixture.disk, Arc::new(AtomicBool::new(false)));
+    let request = Request::new(IoClass::Client, Transfer::GroupedWrite(1));
+    disk.run_request(request, |_, _| Ok(())).await.unwrap();
+    let file_is_synced = is_synced.clone();
+    let pending = add_file(disk, move || {
+        file_is_synced.store(true, SeqCst);
+        Ok(())
+    });
+
+    let pause = disk.wait_for_pause().await.expect("the disk has an open group");
+    disk.store_markers(UPLOAD, vec![encode_part(1, 0, PART_SIZE).0]).await.unwrap();
+    assert!(!is_synced.load(SeqCst));
+    drop(pause);
+    pending.wait_until_synced().await.unwrap();
 }
 
 #[tokio::test]
