@@ -48,5 +48,32 @@ before it answers. The periodic store also polls the members, so that the nodes'
 
 The simulation had allowed 5 s, 10 s and 0.1% under wrong clocks. It now allows only the 1.1 s that it allows under right ones.
 
-Left: after an outage, clocks that are behind give a new duration too early a start, and no node can know by how much. A later `confirm-clock`
-then shortens that duration by up to the outage. So can a reset or a key's move, if the two sets have counted different outages.
+## A confirmation shortens no period
+
+After an outage the counted time lags by an unknown amount. If the wall clocks are behind too, as on machines that boot with the time of their shutdown, a new period
+gets too early a start. It keeps its length while the lag lasts, but `confirm-clock` removed the lag, and so shortened it by up to the outage.
+
+| Option | Verdict |
+|---|---|
+| Each period stores the clock's generation and lag at its start | Planned first. The starts are in 4 nested types and in the index, which have no optional fields. And a lag of 0 does not tell a period from before the outage from one under clocks that are behind by exactly the outage |
+| The confirmation advances only by the smallest lead of the clocks | All later periods would end late for ever |
+| Delay only if the set has seen the clocks step forward | Misses clocks that are corrected during a second restart |
+| **The clock's register records outages, and a confirmation stores a delay for the starts since the first** | Chosen. No key record changes |
+
+The register has the smallest lead over the counted time with which any period has started since the first outage. A writer starts no period below that lead, and lowers
+it first if the clocks have gone back. The delay is what the confirmation advances beyond that lead, which is 0 after one outage under right clocks.
+
+A node detects the outage because no member has a count, and stores it before it counts. That takes 9 disks. A peer that asks while the first counted time is being stored
+waits for it; otherwise a new cluster would begin with an outage. A set whose first time a non-member has stored still does, which only costs lateness after a later one.
+
+The count is stored once a minute, so the last minute before an outage is counted twice, and a start alone cannot show on which side it lies. Starting later periods
+beyond that minute would have made them late after every restart. A start's lowest bit says it instead, which costs a period 1 ms.
+
+Two outages cannot be told from one outage followed by a correction of the clocks. Periods that began between them therefore keep the delay of the second.
+The register keeps 4 delays, and merges the oldest. A successor takes those of the old disks, plus one for the difference between their count and its own.
+
+| Changed test | Why it is as strict |
+|---|---|
+| The set-up of the tests in `clocks` confirms the clocks, as two of them did already | It restarts all nodes, so every version began after an outage. In 3 tests, one then rightly stayed locked after a confirmation of a year. `jump_of_most_clocks_ends_no_retention_even_across_a_restart` now also requires that its two later versions stay locked |
+
+Left: a suspension of all machines stops the count without a restart, and looks like a jump of the clocks.

@@ -78,9 +78,9 @@ That threshold grows by 0.1% of the key's age, because a raw monotonic clock tha
 The first version refused `create-key` in the first half second of a cluster, before any set had a counted time. The creation now starts it.
 
 A [tester](testers/keys.md) made both wrong without a restart under wrong clocks. After an outage of 80 s the counted time lags by that much, so a later
-step back of 90 s looked like 10 s, and an expired key worked again on every node. Each node now also extrapolates the clocks that it found at its start, and answers 503
-for an older key that has expired by them. The highest time ever seen would have done too, but one jump ahead would then stop every expiring key until a restart.
-That now takes clocks that are ahead while a node starts, which no node can tell from an outage. The reading is not stored, so a node that starts after the step back lacks it.
+step back of 90 s looked like 10 s, and an expired key worked again on every node. The set therefore [records](clocks.md#a-confirmation-shortens-no-period) the lead of the clocks at the end of each outage, and nodes answer 503
+for an older key that has expired by that lead. The highest time ever seen would have done too, but one jump ahead would then stop every expiring key until a restart.
+That now takes clocks that are ahead while a set starts, which no node can tell from an outage. The first fix kept the lead in memory, so a node that started after the step back accepted the key.
 
 Both times come from the node's memory. `read_time_bounds` would be fresher, but it needs 9 disks where a GET needs 8, and makes calls.
 

@@ -73,5 +73,3 @@ The numbers only identify the runs. They do not repeat at another commit.
 
 - That is far fewer than the few thousand seeds that these changes need. About 1 seed in 180 failed, each time but once for a new cause, so more causes are likely.
 - "A null version is replaced between the two reads of a lookup" had 7, 2, 1 and 0 hits in the four batches with coverage. It is the mark most likely to make CI run extra seeds.
-- The [shortened period after an outage](clocks.md#no-period-ends-early) is still open. A version stores only an absolute end, so a confirmation cannot tell which periods
-  began under the lag that it removes. Closing that needs a new stored field, such as the clock's generation and lag at the start of the period.

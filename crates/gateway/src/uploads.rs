@@ -10,7 +10,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
 use barrow_set_client::{Body, PartRequest, Retry, WriteKind};
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, TimeBounds, UploadId,
+    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, UploadId,
     mark_rare_branch,
 };
 use tokio::time::Instant;
@@ -97,12 +97,12 @@ impl Gateway {
     ) -> Result<UploadId, StoreError> {
         let read_settings = || async {
             let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
-            let TimeBounds { wall_time: created, latest, .. } =
-                self.locate_home(key).set.read_time_bounds().await?;
+            let time = self.locate_home(key).set.read_time_bounds().await?;
+            let created = time.wall_time;
             let (attributes, creator) = (attributes.clone(), Some(creator.into()));
             let settings =
                 MultipartSettings { bucket_generation, attributes, checksum, creator, created };
-            Ok((settings, latest))
+            Ok((settings, time.get_period_start()))
         };
         let (settings, initiated) = self
             .retry_during_outage("reading the bucket", deadlines, permit, read_settings)

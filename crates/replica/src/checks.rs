@@ -136,7 +136,7 @@ impl DiskHandler<CheckWrites> for Replica {
 
 impl DiskHandler<ReadCountedTime> for Replica {
     async fn handle_call(self: &Arc<Self>, _: ReadCountedTime) -> DiskResult<ClockRecord> {
-        Ok(self.set.get_counted_time())
+        Ok(self.set.report_counted_time().await)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The time by the clocks of a set's nodes. No stored time depends on a single node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
@@ -19,6 +20,8 @@ pub(crate) struct ClockState {
     /// The last time that the members reported.
     reading: Option<ClockReading>,
     pub counted: Option<CountedTime>,
+    /// Held while this node stores a first counted time, so that no peer takes that for an outage.
+    pub start_lock: Arc<tokio::sync::Mutex<()>>,
     /// When this node last merged the members' counted times.
     pub members_polled_at: Option<Instant>,
     /// The start of the last read that has found a counted time in the register.

@@ -6,7 +6,8 @@
 //!
 //! It misses the time in which the whole set was down, until an operator confirms the wall clocks.
 //! A small lead of those may be such an outage, unless this node has seen them jump. That decides
-//! only whether a refusal is retryable.
+//! only whether a refusal is retryable. No node continues the count before the register has that
+//! outage, which a confirmation and the expiry of access keys must know of.
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReadCountedTime;
 use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
 use barrow_runtime::{Environment, Stopwatch};
+use barrow_types::version::Feature;
 use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
 use tokio::time::{Instant, sleep};
 
@@ -84,9 +86,21 @@ impl SetClient {
         {
             self.read_counted_time().await?;
         }
-        let counted = self.get_counted_time().time;
+        let mut record = self.get_counted_time();
+        let get_start_lead = |it: ClockRecord| it.optional.outages.map(|it| it.min_start_lead);
+        let wall_lead = wall_time.duration_since(record.time);
+        if get_start_lead(record).is_some_and(|lead| lead > wall_lead + JUMP_TOLERANCE) {
+            mark_rare_branch!("the wall clocks go back after an outage");
+            record = self.change_counted_time(|it| it.reduce_start_lead(wall_lead)).await?;
+        }
+        let (counted, start_lead) = (record.time, get_start_lead(record));
         let continuous_time = self.subtract_jumps(wall_time, counted);
-        let bounds = TimeBounds::new(wall_time, counted);
+        let bounds = TimeBounds {
+            latest: wall_time.max(counted.add_duration(start_lead.unwrap_or_default())),
+            follows_outage: start_lead.is_some(),
+            corrections: record.optional.corrections,
+            ..TimeBounds::new(wall_time, counted)
+        };
         if counted.get_distance(wall_time) <= TOLERANCE {
             return Ok(TimeBounds { earliest_after_outage: continuous_time, ..bounds });
         }
@@ -113,46 +127,88 @@ impl SetClient {
     }
 
     pub async fn read_counted_time(&self) -> Result<Option<Timestamp>, StoreError> {
+        self.read_clock_register().await?;
+        Ok(self.get_counted_time().get_time())
+    }
+
+    /// Updates this node's count, and returns the register's value.
+    async fn read_clock_register(&self) -> Result<ClockRecord, StoreError> {
         let requested_at = Instant::now();
-        let (stored, ()) =
-            tokio::join!(biased; self.read_register(CLOCK_REGISTER), self.merge_member_times());
-        let time = self.merge_counted_time(stored?).get_time();
-        self.clock.lock().register_read_at = time.map(|_| requested_at);
-        Ok(time)
-    }
-
-    /// The members' counts are later than the register, unless all of them have restarted since.
-    async fn merge_member_times(&self) {
-        let polled_at = self.clock.lock().members_polled_at;
-        if polled_at.is_none_or(|time| time.elapsed() >= MEMBER_POLL_INTERVAL) {
-            for (_, reply) in self.poll_members(&ReadCountedTime, |_| false).await {
-                self.merge_counted_time(reply.value);
+        let read_register = || self.read_register::<ClockRecord>(CLOCK_REGISTER);
+        let (stored, member_count) = if self.has_counted_time() {
+            let polled_at = self.clock.lock().members_polled_at;
+            let is_due = polled_at.is_none_or(|time| time.elapsed() >= MEMBER_POLL_INTERVAL);
+            let poll = async { if is_due { self.poll_member_counts().await } else { None } };
+            tokio::join!(biased; read_register(), poll)
+        } else if read_register().await?.generation == 0 {
+            return Ok(ClockRecord::default());
+        } else {
+            // A member counts only once the register has the last outage, so that is read again.
+            match self.poll_member_counts().await {
+                None if self.has_optional_fields() && !self.has_counted_time() => {
+                    mark_rare_branch!("a set continues its count after an outage");
+                    let wall_time = self.read_clock().await?;
+                    (self.change_counted_time(|it| it.record_outage(wall_time)).await, None)
+                }
+                count => (read_register().await, count),
             }
-            self.clock.lock().members_polled_at = Some(Instant::now());
+        };
+        let stored = stored?;
+        self.merge_counted_time(stored);
+        if let Some(count) = member_count.map(|count| count.extrapolate_record())
+            && count.generation == stored.generation
+        {
+            self.merge_counted_time(ClockRecord { time: count.time, ..stored });
         }
+        self.clock.lock().register_read_at = stored.get_time().map(|_| requested_at);
+        Ok(stored)
     }
 
-    /// Counts from `time`, unless the set has a counted time already.
-    pub async fn start_counted_time(&self, time: Timestamp) -> Result<(), StoreError> {
-        let start = |counted: ClockRecord| match counted.generation {
-            0 => ClockRecord { generation: 1, time },
-            _ => counted,
+    /// Returns the latest count of any member. It is later than the register.
+    async fn poll_member_counts(&self) -> Option<CountedTime> {
+        let replies = self.poll_members(&ReadCountedTime, |_| false).await;
+        self.clock.lock().members_polled_at = Some(Instant::now());
+        let counts = replies.into_iter().map(|(_, reply)| reply.value);
+        let record = counts.max_by_key(ClockRecord::get_count).filter(|it| it.generation > 0)?;
+        Some(CountedTime { record, age: Stopwatch::new(&self.environment) })
+    }
+
+    /// Returns the reply to [`ReadCountedTime`].
+    pub async fn report_counted_time(&self) -> ClockRecord {
+        if !self.has_counted_time() {
+            let start_lock = self.clock.lock().start_lock.clone();
+            drop(start_lock.lock().await);
+        }
+        self.get_counted_time()
+    }
+
+    fn has_optional_fields(&self) -> bool {
+        self.has_feature(Feature::OPTIONAL_FIELDS)
+    }
+
+    /// Continues the count of `source`, unless the set has a counted time already.
+    pub async fn start_counted_time(&self, source: ClockRecord) -> Result<(), StoreError> {
+        let optional = if self.has_optional_fields() { source.optional } else { <_>::default() };
+        let start = |record: &mut ClockRecord| {
+            if record.generation == 0 {
+                *record = ClockRecord { generation: 1, time: source.time, optional };
+            }
         };
+        let start_lock = self.clock.lock().start_lock.clone();
+        let _guard = start_lock.lock().await;
         self.change_counted_time(start).await.map(drop)
     }
 
     /// Stores the counted time, unless there is none or another node has just done so.
     pub async fn store_counted_time(&self) -> Result<(), StoreError> {
-        let stored: ClockRecord = self.read_register(CLOCK_REGISTER).await?;
-        // A count that this node has received late must not stay behind that of the others.
-        self.merge_member_times().await;
+        let stored = self.read_clock_register().await?;
         let wall_time = self.read_clock().await?;
-        let mut counted = self.merge_counted_time(stored);
+        let mut counted = self.get_counted_time();
         if counted.generation == 0 {
             return Ok(());
         }
         if counted.time.duration_since(stored.time) >= CLOCK_STORE_INTERVAL / 2 {
-            counted = self.change_counted_time(|counted| counted).await?;
+            counted = self.change_counted_time(|_| {}).await?;
         }
         self.clock.lock().uncounted_seconds = Some(wall_time.count_seconds_since(counted.time));
         // An idle node must also see the clocks before they jump.
@@ -170,30 +226,35 @@ impl SetClient {
         &self,
         confirmed_time: Timestamp,
     ) -> Result<Result<(), Timestamp>, StoreError> {
+        self.read_clock_register().await?;
         let time = self.read_clock().await?;
         if time.get_distance(confirmed_time) > TOLERANCE {
             return Ok(Err(time));
         }
-        let restart = |counted: ClockRecord| ClockRecord {
-            generation: counted.generation + 1,
-            time: counted.time.clamp(time.min(confirmed_time), time.max(confirmed_time)),
-        };
-        self.change_counted_time(restart).await?;
+        let (earlier, later) = (time.min(confirmed_time), time.max(confirmed_time));
+        self.change_counted_time(|it| it.confirm_time(it.time.clamp(earlier, later))).await?;
         // After this, no node relies on an earlier read of the register.
         sleep(REGISTER_READ_INTERVAL).await;
         Ok(Ok(()))
     }
 
-    /// Stores the result of `change` for the counted time.
+    /// Advances the register to this node's count, and applies `change` to it.
     async fn change_counted_time(
         &self,
-        change: impl Fn(ClockRecord) -> ClockRecord + Send + Sync,
+        change: impl Fn(&mut ClockRecord) + Send + Sync,
     ) -> Result<ClockRecord, StoreError> {
         let store = |stored: &mut ClockRecord| {
-            *stored = change(self.get_counted_time().max(*stored));
+            let counted = self.get_counted_time();
+            if counted.generation > stored.generation {
+                *stored = counted;
+            } else if counted.generation == stored.generation {
+                stored.time = stored.time.max(counted.time);
+            }
+            change(stored);
             Ok(*stored)
         };
-        Ok(self.merge_counted_time(self.change_register(CLOCK_REGISTER, store).await?))
+        self.merge_counted_time(self.change_register(CLOCK_REGISTER, store).await?);
+        Ok(self.get_counted_time())
     }
 
     /// Returns generation 0 until this node has read a stored time.
@@ -201,13 +262,16 @@ impl SetClient {
         self.clock.lock().counted.as_ref().map(CountedTime::extrapolate_record).unwrap_or_default()
     }
 
-    /// Continues from `record` if that is later than this node's count, and returns the count.
-    fn merge_counted_time(&self, record: ClockRecord) -> ClockRecord {
+    /// Continues from `record`, which has the register's optional fields, unless this node's count is later.
+    fn merge_counted_time(&self, record: ClockRecord) {
         let counted = &mut self.clock.lock().counted;
         let current = counted.as_ref().map(CountedTime::extrapolate_record).unwrap_or_default();
-        if record > current {
+        if record.get_count() > current.get_count() {
             *counted = Some(CountedTime { record, age: Stopwatch::new(&self.environment) });
+        } else if let Some(counted) = counted.as_mut()
+            && record.generation == current.generation
+        {
+            counted.record.optional = record.optional;
         }
-        current.max(record)
     }
 }

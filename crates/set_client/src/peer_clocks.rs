@@ -47,8 +47,6 @@ struct State {
     readings: BTreeMap<NodeId, Reading>,
     /// The latest median of any survey without a tie, since the last that the counted time has confirmed.
     agreed_time: Option<Reading>,
-    /// The first `agreed_time` since this node's start.
-    first_agreed_time: Option<Reading>,
     /// During a tie, the latest agreed time of all nodes in the survey.
     tie_breaker: Option<Reading>,
     /// When a client's signature last agreed with the peers and not with this node.
@@ -122,7 +120,6 @@ impl PeerClocks {
                     || confirmed_times.contains(&median))
             {
                 state.agreed_time = Some(Reading(median, now));
-                state.first_agreed_time.get_or_insert(Reading(median, now));
             }
         }
         has_answer
@@ -152,13 +149,6 @@ impl PeerClocks {
     pub fn get_agreed_time(&self) -> Timestamp {
         let agreed_time = self.state.lock().agreed_time;
         agreed_time.map_or_else(|| self.environment.get_timestamp(), Reading::extrapolate_time)
-    }
-
-    /// Returns a lower bound of the current time if most clocks were right at this node's start, and
-    /// how long ago it read them. No later jump of the clocks changes it.
-    pub fn extrapolate_start_time(&self) -> Option<(Timestamp, Duration)> {
-        let reading = self.state.lock().first_agreed_time?;
-        Some((reading.extrapolate_time().subtract_duration(RESOLUTION), reading.1.elapsed()))
     }
 
     pub fn has_readings(&self) -> bool {

@@ -79,8 +79,11 @@ impl SetClient {
     /// record gets the time from which the age of its version counts.
     pub async fn flush_key_record(&self, register: RegisterId) -> Result<(), StoreError> {
         let record: KeyRecord = self.read_durable_register(register).await?;
-        let (key, updates, now) =
-            (record.get_key(), record.get_updates(), self.read_time_bounds().await?.latest);
+        let (key, updates, now) = (
+            record.get_key(),
+            record.get_updates(),
+            self.read_time_bounds().await?.get_period_start(),
+        );
         let get_time = |update: &_| record.find_commit_time(update).unwrap_or(now);
         let (revisions, error) = self.store_updates(key, updates, get_time).await;
         self.evict_updates(register, &revisions).await?;
@@ -121,7 +124,8 @@ impl SetClient {
         self.environment.spawn_task(async move {
             // The members flush what remains, and report their failures.
             let Ok(time) = set.read_time_bounds().await else { return };
-            let (revisions, _) = set.store_updates(&key, &updates, |_| time.latest).await;
+            let (revisions, _) =
+                set.store_updates(&key, &updates, |_| time.get_period_start()).await;
             drop(sender);
             _ = set.evict_updates(register, &revisions).await;
         });

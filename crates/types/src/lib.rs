@@ -20,6 +20,7 @@ mod membership;
 mod object;
 pub mod optional_fields;
 mod part;
+mod period;
 mod time;
 pub mod v1;
 pub mod version;
@@ -41,5 +42,6 @@ pub use part::{
     EncodedPartFields, MAX_PART_COUNT, MAX_PART_SIZE, ManifestHash, PartFields, PartInfo,
     PartNumber, PartVersion,
 };
+pub use period::{StartCorrection, StartCorrections};
 pub use time::{TimeBounds, Timestamp};
 pub use version_id::{InvalidVersionId, VersionId};

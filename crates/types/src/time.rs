@@ -4,6 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use crate::StartCorrections;
+
 /// Wall-clock time in milliseconds since the Unix epoch. Safety never depends on it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -42,8 +44,8 @@ impl Timestamp {
     }
 }
 
-/// The range that contains the true time. A period that protects data starts at `latest`, and has
-/// ended only if `earliest` says so.
+/// The range that contains the true time, unless the wall clocks are behind after an outage. A period
+/// that protects data starts at `latest`, and has ended only if `earliest` and `corrections` say so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeBounds {
     /// The time of the wall clocks, which is one of the bounds.
@@ -52,6 +54,9 @@ pub struct TimeBounds {
     pub latest: Timestamp,
     /// The time if a short outage is why `earliest` is behind the wall clocks. Otherwise `earliest`.
     pub earliest_after_outage: Timestamp,
+    /// Whether the set has had an outage since its clocks were last confirmed.
+    pub follows_outage: bool,
+    pub corrections: StartCorrections,
 }
 
 impl TimeBounds {
@@ -61,7 +66,14 @@ impl TimeBounds {
             earliest: wall_time.min(counted_time),
             latest: wall_time.max(counted_time),
             earliest_after_outage: wall_time.min(counted_time),
+            follows_outage: false,
+            corrections: StartCorrections::default(),
         }
+    }
+
+    /// Returns the time to store for a period that begins now.
+    pub fn get_period_start(&self) -> Timestamp {
+        self.latest.to_period_start(self.follows_outage)
     }
 }
 

@@ -29,6 +29,8 @@ async fn start_nodes_with_clocks(node_count: usize) -> Result<(Cluster, Client)>
     install_clock_files(&mut cluster)?;
     cluster.start_nodes(0..node_count).await?;
     cluster.wait_until_healthy().await?;
+    // To the set, that restart is an outage of unknown length.
+    cluster.run_command(&["admin", "confirm-clock", &format_time(0).to_string()]).await?;
     Ok((cluster, client))
 }
 
@@ -224,12 +226,6 @@ fn format_time(seconds_from_now: u64) -> humantime::Rfc3339Timestamp {
 }
 
 /// Returns the id of a version that is locked for 240 s.
-async fn put_version_with_short_retention(cluster: &Cluster, client: &Client) -> Result<String> {
-    cluster.run_command(&["admin", "confirm-clock", &format_time(0).to_string()]).await?;
-    put_locked_version(client).await
-}
-
-/// Like [`put_version_with_short_retention`], without confirming the clocks.
 pub async fn put_locked_version(client: &Client) -> Result<String> {
     enable_default_retention(client).await?;
     let request = Request::for_object(Method::PUT, BUCKET, "master")
@@ -242,7 +238,7 @@ pub async fn put_locked_version(client: &Client) -> Result<String> {
 #[tokio::test]
 async fn small_jump_during_a_restart_ends_no_retention() -> Result<()> {
     let (cluster, client) = start_cluster_with_clocks().await?;
-    let version = &put_version_with_short_retention(&cluster, &client).await?;
+    let version = &put_locked_version(&client).await?;
     cluster.kill_nodes(0..NODE_COUNT).await?;
     (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+245"))?;
     cluster.start_nodes(0..NODE_COUNT).await?;
@@ -257,7 +253,7 @@ async fn small_jump_during_a_restart_ends_no_retention() -> Result<()> {
 async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
     let (cluster, _) = start_cluster_with_clocks().await?;
     let client = cluster.create_node_client(0);
-    let version = &put_version_with_short_retention(&cluster, &client).await?;
+    let version = &put_locked_version(&client).await?;
 
     (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+250"))?;
     for client in (0..NODE_COUNT).map(|index| cluster.create_node_client(index)) {
@@ -312,6 +308,10 @@ async fn jump_of_most_clocks_ends_no_retention_even_across_a_restart() -> Result
     let error = confirm_clock(Duration::ZERO).await.unwrap_err();
     assert!(error.to_string().contains("differ from the given time"), "{error}");
     confirm_clock(Duration::from_hours(365 * 24)).await?;
+    // The first outage may have lasted for the whole year.
+    for version in &versions[1..] {
+        assert_locked(&client, version).await;
+    }
     Ok(client.delete_version(BUCKET, "master", &versions[0]).await?)
 }
 

@@ -27,18 +27,25 @@ impl Gateway {
         if set.read_counted_time().await?.is_some() {
             return Ok(true);
         }
-        let time = if let Some(time) = read_any_counted_time(live_sets).await {
-            time
-        } else if let Some(time) = read_surviving_time(survivors).await? {
-            time
+        let surviving = read_surviving_count(survivors).await?;
+        let create_count = |time| ClockRecord { time, ..ClockRecord::default() };
+        let mut count = if let Some(count) = read_any_count(live_sets).await {
+            count
+        } else if let Some(count) = surviving {
+            continue_after_outage(set, count).await?
         } else if let Some(time) = self.find_latest_timed_bucket(set).await? {
-            time
+            continue_after_outage(set, create_count(time)).await?
         } else if self.is_original_set(set) {
-            set.read_clock().await?
+            create_count(set.read_clock().await?)
         } else {
             return Ok(false);
         };
-        set.start_counted_time(time).await.map(|()| true)
+        // The imported periods keep their length, even if the lost set has counted less than `count`.
+        if let Some(mut surviving) = surviving {
+            surviving.confirm_time(count.time);
+            count.optional.corrections.merge_corrections(&surviving.optional.corrections);
+        }
+        set.start_counted_time(count).await.map(|()| true)
     }
 
     /// Returns the latest creation time of a bucket with object lock or a lifecycle rule.
@@ -64,21 +71,39 @@ impl Gateway {
     }
 }
 
-async fn read_any_counted_time(sets: &[SetClient]) -> Option<Timestamp> {
-    let mut reads: FuturesUnordered<_> = sets.iter().map(SetClient::read_counted_time).collect();
+async fn continue_after_outage(
+    set: &SetClient,
+    mut count: ClockRecord,
+) -> Result<ClockRecord, StoreError> {
+    count.record_outage(set.read_clock().await?);
+    Ok(count)
+}
+
+async fn read_any_count(sets: &[SetClient]) -> Option<ClockRecord> {
+    let read_count =
+        async |set: &SetClient| set.read_counted_time().await.ok()?.map(|_| set.get_counted_time());
+    let mut reads: FuturesUnordered<_> = sets.iter().map(read_count).collect();
     while let Some(result) = reads.next().await {
-        if let Ok(time @ Some(_)) = result {
-            return time;
+        if result.is_some() {
+            return result;
         }
     }
     None
 }
 
-async fn read_surviving_time(disks: &[&dyn RecordDisk]) -> Result<Option<Timestamp>, StoreError> {
+/// Returns the latest count of `disks`, with the corrections for the periods of all their sets.
+async fn read_surviving_count(
+    disks: &[&dyn RecordDisk],
+) -> Result<Option<ClockRecord>, StoreError> {
     let states = try_join_all(disks.iter().map(|disk| disk.read_states(vec![CLOCK_REGISTER])));
-    let mut latest = ClockRecord::default();
-    for state in states.await?.concat() {
-        latest = latest.max(decode_record(&state.accepted.value.payload)?);
-    }
-    Ok(latest.get_time())
+    let states = states.await?.concat();
+    let counts = states.iter().map(|state| decode_record(&state.accepted.value.payload));
+    let counts: Vec<ClockRecord> = counts.collect::<Result<_, _>>()?;
+    let latest = counts.iter().copied().max_by_key(ClockRecord::get_count);
+    Ok(latest.filter(|count| count.generation > 0).map(|mut latest| {
+        for count in &counts {
+            latest.optional.corrections.merge_corrections(&count.optional.corrections);
+        }
+        latest
+    }))
 }

@@ -20,10 +20,10 @@ use std::sync::Arc;
 use barrow_config::{AccessKey, ClusterSecrets, Secret};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ACCESS_KEY_SCOPE, AccessKeyRecord, ClockTimes, ExpiryState, KeyDefinition,
+    ACCESS_KEY_SCOPE, AccessKeyRecord, ClockRecord, ClockTimes, ExpiryState, KeyDefinition,
 };
 use barrow_set_client::{CLOCK_STORE_INTERVAL, SetClient};
-use barrow_types::{RegisterId, SetGeneration, SetId, Timestamp};
+use barrow_types::{RegisterId, SetGeneration, SetId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -172,36 +172,24 @@ impl Gateway {
         let Some((counted, outliers)) = self.find_counted_time().zip(clocks.outliers) else {
             return ExpiryState::Unknown;
         };
-        let evaluate_at = |wall| definition.evaluate_expiry(ClockTimes { wall, counted });
+        let evaluate_at =
+            |wall| definition.evaluate_expiry(ClockTimes { wall, counted: counted.time });
         let is_disputed = || outliers.iter().any(|&time| evaluate_at(time) == ExpiryState::Valid);
         match evaluate_at(clocks.median) {
             // The median may be the wrong clock, and a 403 would make the client give up.
             ExpiryState::Expired if is_disputed() => ExpiryState::Unknown,
-            ExpiryState::Valid if self.has_expired_by_start_time(definition, counted) => {
+            ExpiryState::Valid if may_have_expired_in_outage(definition, counted) => {
                 ExpiryState::Unknown
             }
             state => state,
         }
     }
 
-    /// Returns whether the key has expired by the wall clocks that this node found at its start.
-    /// The `counted` time omits an outage before that start, so it cannot reveal that those clocks
-    /// have since been set back by less than the outage.
-    fn has_expired_by_start_time(&self, definition: &KeyDefinition, counted: Timestamp) -> bool {
-        let Some((wall, uptime)) = self.cluster.peer_clocks.extrapolate_start_time() else {
-            return false;
-        };
-        // A restart of all members loses up to `CLOCK_STORE_INTERVAL` of the counted time.
-        let latest_start = counted.subtract_duration(uptime).add_duration(CLOCK_STORE_INTERVAL);
-        definition.created.counted <= latest_start
-            && definition.get_expiry_time().is_some_and(|expiry_time| expiry_time <= wall)
-    }
-
     /// Returns this node's count for its own set, or else for any other.
-    fn find_counted_time(&self) -> Option<Timestamp> {
-        let get_time = |set: SetClient| set.get_counted_time().get_time();
-        get_time(self.cluster.get_local_set())
-            .or_else(|| self.cluster.list_active_sets().into_iter().find_map(get_time))
+    fn find_counted_time(&self) -> Option<ClockRecord> {
+        let get_count = |set: SetClient| set.has_counted_time().then(|| set.get_counted_time());
+        get_count(self.cluster.get_local_set())
+            .or_else(|| self.cluster.list_active_sets().into_iter().find_map(get_count))
     }
 
     /// Also returns the set that has answered.
@@ -214,4 +202,14 @@ impl Gateway {
             |set: SetClient| async move { Ok((set.read_register(register).await?, set)) };
         self.cluster.read_any_set(read_set).await
     }
+}
+
+/// Returns whether the key has expired if the wall clocks were right at the end of an outage. The
+/// `counted` time omits the outage, so it cannot reveal that they have since been set back by less.
+fn may_have_expired_in_outage(definition: &KeyDefinition, counted: ClockRecord) -> bool {
+    let Some(outages) = counted.optional.outages else { return false };
+    let wall_time = counted.time.add_duration(outages.max_wall_lead);
+    // A restart of all members loses up to `CLOCK_STORE_INTERVAL` of the counted time.
+    definition.created.counted <= outages.last_time.add_duration(CLOCK_STORE_INTERVAL)
+        && definition.get_expiry_time().is_some_and(|expiry_time| expiry_time <= wall_time)
 }

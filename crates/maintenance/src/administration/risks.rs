@@ -125,11 +125,9 @@ impl Administration {
         // After a reset, the key's record may be older than the version's register.
         let upload = located.get_upload_ref(id);
         if located.set.read_version(upload).await?.is_some() {
-            if !object
-                .attributes
-                .lock
-                .permits_deletion(located.set.read_time_bounds().await?.earliest, true)
-            {
+            let time = located.set.read_time_bounds().await?;
+            let now = time.earliest.subtract_duration(time.corrections.find_delay(label.published));
+            if !object.attributes.lock.permits_deletion(now, true) {
                 return Ok(LostObjectDeletion::Locked);
             }
             located.set.delete_orphaned_version(key, label).await?;

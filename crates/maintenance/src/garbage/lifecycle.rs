@@ -21,7 +21,7 @@ use barrow_protocol::records::{
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::scan_names;
 use barrow_set_client::Worker;
-use barrow_types::{Limit, ObjectKey, RegisterId, Timestamp, UploadId, UploadRef};
+use barrow_types::{Limit, ObjectKey, RegisterId, TimeBounds, Timestamp, UploadId, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -140,14 +140,15 @@ impl MaintainedReplica {
         let selection = Selection::new(format!("{prefix}{}", rule.prefix), "");
         let (mut position, mut result) = (Position::At(selection.prefix.clone()), Ok(()));
         while let Position::At(start) = position {
-            let now = self.set.read_time_bounds().await?.earliest;
+            let time = &self.set.read_time_bounds().await?;
+            let now = time.earliest;
             let registers = self.disk.get_registers();
             let DiskScan { rows, end } =
                 scan_names(registers, &selection, start, PAGE_LENGTH.get()).await?;
             let prepare_row = async |row: &IndexRow| {
                 let key = ObjectKey::new(bucket, parse_indexed_key(&row.key[prefix.len()..]));
                 let mut expiries = Vec::new();
-                for (item, expiry) in self.find_expired(scope, row, &key, rule, now).await? {
+                for (item, expiry) in self.find_expired(scope, row, &key, rule, time).await? {
                     if matches!(item, Expirable::CurrentObject(_)) {
                         budget.charge_expiry(row.register, now).await?;
                     }
@@ -172,10 +173,10 @@ impl MaintainedReplica {
         row: &IndexRow,
         key: &ObjectKey,
         rule: &LifecycleRule,
-        now: Timestamp,
+        time: &TimeBounds,
     ) -> DiskResult<Vec<(Expirable, Expiry)>> {
-        let is_expired =
-            |item| rule.is_expired(&key.key, item, now, self.config.garbage.lifecycle_day);
+        let day = self.config.garbage.lifecycle_day;
+        let is_expired = |item| rule.is_expired(&key.key, item, time.earliest, day);
         let expire_version = |item, label, replaced| (item, Expiry::Version { label, replaced });
         let mut candidates = Vec::new();
         match scope {
@@ -231,7 +232,10 @@ impl MaintainedReplica {
                 }));
             }
         }
-        candidates.retain(|(item, _)| is_expired(*item));
+        candidates.retain_mut(|(item, _)| {
+            *item = item.correct_start(&time.corrections);
+            is_expired(*item)
+        });
         Ok(candidates)
     }
 

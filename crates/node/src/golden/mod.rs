@@ -19,8 +19,8 @@ use barrow_protocol::envelope::{
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{
     AccessKeyRecord, BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2,
-    CLOCK_REGISTER, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord, KeyFields,
-    KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MOVES_REGISTER, MemberRecord,
+    CLOCK_REGISTER, ClockFields, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord,
+    KeyFields, KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MOVES_REGISTER, MemberRecord,
     MoveRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
     RevocationRecordV1, VersionFields, VersionRecord, encode_record,
 };
@@ -165,6 +165,7 @@ fn formats_match_the_golden_file() {
     digests.add_register::<VersionRecord>();
 
     digests.add_optional_fields::<BucketFields>("bucket record");
+    digests.add_optional_fields::<ClockFields>("clock record");
     digests.add_optional_fields::<KeyFields>("key record");
     digests.add_optional_fields::<LabelFields>("disk label");
     digests.add_optional_fields::<ManifestFields>("manifest");

@@ -1,8 +1,11 @@
 //! The stored time of a set, which no jump of the wall clocks can move.
 
+use std::time::Duration;
+
 use barrow_consensus::IndexEntry;
 use barrow_types::encoding::Versioned;
-use barrow_types::{RegisterId, Timestamp};
+use barrow_types::optional_fields::OptionalFields;
+use barrow_types::{RegisterId, StartCorrection, StartCorrections, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::register::RegisterRecord;
@@ -10,12 +13,38 @@ use super::register::RegisterRecord;
 /// The id is not a hash, so no bucket or object key has it.
 pub const CLOCK_REGISTER: RegisterId = RegisterId(*b"..the counted time of the set...");
 
-/// Advances by monotonic time. Later values compare greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Advances by monotonic time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockRecord {
     /// How often `time` was set: once at first, and then only by an operator.
     pub generation: u64,
     pub time: Timestamp,
+    /// Only the register has these. A message omits them.
+    #[serde(skip)]
+    pub optional: ClockFields,
+}
+
+barrow_types::optional_fields! {
+    /// The fields that the clock record has gained since its last format version.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+    pub struct ClockFields {
+        /// `None` if the count has not stopped since the last confirmation.
+        70 => pub outages: Option<Outages>,
+        71 => pub corrections: StartCorrections,
+    }
+}
+
+/// The times at which no member of a set was counting. Their lengths are unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outages {
+    /// The counted time from which the set has continued after the first outage.
+    pub first_time: Timestamp,
+    /// The same for the last outage.
+    pub last_time: Timestamp,
+    /// Since the first outage, every period has started at least this far ahead of the counted time.
+    pub min_start_lead: Duration,
+    /// The largest lead of the wall clocks at the end of an outage.
+    pub max_wall_lead: Duration,
 }
 
 impl ClockRecord {
@@ -23,11 +52,55 @@ impl ClockRecord {
     pub fn get_time(&self) -> Option<Timestamp> {
         (self.generation > 0).then_some(self.time)
     }
+
+    /// Later counts compare greater.
+    pub fn get_count(&self) -> (u64, Timestamp) {
+        (self.generation, self.time)
+    }
+
+    /// Records that the count has stood still at its time, until the wall clocks showed `wall_time`.
+    pub fn record_outage(&mut self, wall_time: Timestamp) {
+        let (time, lead) = (self.time, wall_time.duration_since(self.time));
+        let outages = self.optional.outages.get_or_insert(Outages {
+            first_time: time,
+            last_time: time,
+            min_start_lead: lead,
+            max_wall_lead: lead,
+        });
+        outages.last_time = time;
+        outages.max_wall_lead = outages.max_wall_lead.max(lead);
+    }
+
+    /// Permits periods that start only `lead` ahead of the counted time.
+    pub fn reduce_start_lead(&mut self, lead: Duration) {
+        if let Some(outages) = &mut self.optional.outages {
+            outages.min_start_lead = outages.min_start_lead.min(lead);
+        }
+    }
+
+    /// Continues from `time`. The first outage may have lasted for the whole difference, so the
+    /// periods that have started since then get the part of it by which they did not lead.
+    pub fn confirm_time(&mut self, time: Timestamp) {
+        if let Some(Outages { first_time, min_start_lead, .. }) = self.optional.outages.take() {
+            let delay = time.duration_since(self.time).saturating_sub(min_start_lead);
+            let correction = StartCorrection { first_start: first_time, last_start: time, delay };
+            self.optional.corrections.add_correction(correction);
+        }
+        (self.generation, self.time) = (self.generation + 1, time);
+    }
 }
 
 impl Versioned for ClockRecord {
     const FORMAT_NAME: &str = "clock record";
     const FORMAT_VERSION: u8 = 1;
+
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(&self.optional)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(&mut self.optional)
+    }
 }
 
 impl RegisterRecord for ClockRecord {

@@ -11,11 +11,12 @@ use barrow_protocol::records::{
 use barrow_types::{NodeId, ObjectKey, RetentionMode, Timestamp};
 use tokio::time::sleep;
 
-use super::{DAY_MS, LIFECYCLE_DAY, ONE_SET, run_test, run_test_with_parameters};
+use super::{DAY_MS, LIFECYCLE_DAY, ONE_SET, create_upload_on, run_test, run_test_with_parameters};
 use crate::checks::expiry::create_rule;
 use crate::checks::lifetimes::check_retentions;
 use crate::client::{Payload, send_request_to};
 use crate::wait::wait_until;
+use crate::workload::Workload;
 use crate::world::Parameters;
 
 #[test]
@@ -44,7 +45,7 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
         endpoint.process.set_clock_offset(-3650 * DAY_MS);
         let (aging, locked) = (&ObjectKey::new(bucket, "aging"), &ObjectKey::new(bucket, "locked"));
         let versions = [put_object("aging").await?, put_object("aging").await?];
-        let upload = super::create_upload_on(gateway, aging).await?;
+        let upload = create_upload_on(gateway, aging).await?;
         let default =
             DefaultRetention { mode: RetentionMode::Compliance, period: RetentionPeriod::Days(1) };
         let lock = ObjectLockSettings { default_retention: Some(default) };
@@ -107,6 +108,78 @@ fn only_a_restart_of_all_members_makes_the_time_uncertain() -> Result<()> {
         assert_eq!(bounds.earliest_after_outage, bounds.wall_time);
         Ok(())
     })
+}
+
+#[test]
+fn confirmation_shortens_no_period_that_began_after_an_outage() -> Result<()> {
+    // The outage takes 3 days, of which the wall clocks show `shown_days` when the nodes start.
+    [(-1, false), (0, false), (0, true), (1, false), (3, false)].into_iter().try_for_each(
+        |(shown_days, restarts_again)| {
+            run_test(1, &[(3, 4)], async |workload| {
+                check_periods_after_outage(workload, shown_days, restarts_again).await
+            })
+        },
+    )
+}
+
+async fn check_periods_after_outage(
+    workload: &Workload<'_>,
+    shown_days: i64,
+    restarts_again: bool,
+) -> Result<()> {
+    let (world, bucket) = (workload.world, &workload.enable_object_lock().await?.bucket);
+    let get_gateway = || world.get_endpoint(world.nodes[0]).node.gateway.clone();
+    let set_clocks = async |offset_days: i64, restarts: bool| {
+        world.nodes.iter().filter(|_| restarts).for_each(|&node| world.kill_node(node));
+        for &node in &world.nodes {
+            if restarts {
+                world.start_node(node);
+            }
+            world.set_wrong_clock(node, offset_days * DAY_MS);
+        }
+        sleep(Duration::from_secs(10)).await;
+    };
+    let confirm_clocks = async |offset_days: i64| {
+        let time = Timestamp(world.get_timestamp().0.saturating_add_signed(offset_days * DAY_MS));
+        assert_eq!(get_gateway().cluster.get_local_set().confirm_clock(time).await, Ok(Ok(())));
+        sleep(2 * LIFECYCLE_DAY).await;
+    };
+    let begin_periods = async |name: &str| {
+        let key = ObjectKey::new(bucket, name);
+        let (request, payload) = (PutRequest::new(key.clone()), Payload::generate(&world.random));
+        let put = send_request_to(world, world.nodes[0], async |it| {
+            it.put_object(request, payload).await
+        });
+        let (version, upload) = (put.await?.version, create_upload_on(&get_gateway(), &key).await?);
+        anyhow::Ok((key, version, upload))
+    };
+    // Returns whether the upload has expired, and whether the retention has ended.
+    let check_periods = async |(key, version, upload): &(ObjectKey, _, _)| {
+        let has_expired = get_gateway().open_upload(key, *upload).await.is_err();
+        let deletion = &DeleteRequest { version: *version, ..Default::default() };
+        [has_expired, get_gateway().delete_object(key, deletion, None).await.is_ok()]
+    };
+    let day_count = (Duration::from_hours(24).as_secs() / LIFECYCLE_DAY.as_secs()) as u32;
+    let incomplete_upload_days = Some(day_count);
+    let rule = LifecycleRule { is_enabled: true, incomplete_upload_days, ..Default::default() };
+    workload.set_rules(vec![rule]).await?;
+    let default =
+        DefaultRetention { mode: RetentionMode::Compliance, period: RetentionPeriod::Days(1) };
+    let lock = ObjectLockSettings { default_retention: Some(default) };
+    get_gateway().change_bucket_settings(bucket, None, |it| it.set_object_lock(lock)).await?;
+
+    sleep(Duration::from_secs(10)).await;
+    let before = begin_periods("before").await?;
+    set_clocks(shown_days, true).await;
+    let after = begin_periods("after").await?;
+    set_clocks(3, restarts_again).await;
+    confirm_clocks(3).await;
+    assert_eq!(check_periods(&before).await, [true; 2], "shown_days={shown_days}");
+    assert_eq!(check_periods(&after).await, [false; 2], "shown_days={shown_days}");
+    set_clocks(4, false).await;
+    confirm_clocks(4).await;
+    assert_eq!(check_periods(&after).await, [true; 2], "shown_days={shown_days}");
+    Ok(())
 }
 
 #[test]

@@ -240,10 +240,14 @@ async fn clocks_that_are_set_back_after_an_outage_revive_no_key() -> Result<()> 
     wait_for_code(REFUSAL).await?;
 
     set_clocks("+0")?;
-    // A node also answers 503 until it has read its peers' clocks again, which it does every 3 s.
-    let deadline = Instant::now() + Duration::from_secs(8);
-    while Instant::now() < deadline {
-        wait_for_code("ServiceUnavailable").await?;
+    for restarted_nodes in [0..0, 0..1, 0..NODE_COUNT] {
+        cluster.kill_nodes(restarted_nodes.clone()).await?;
+        cluster.start_nodes(restarted_nodes).await?;
+        // A node also answers 503 until it has read its peers' clocks again, which it does every 3 s.
+        let deadline = Instant::now() + Duration::from_secs(8);
+        while Instant::now() < deadline {
+            wait_for_code("ServiceUnavailable").await?;
+        }
     }
     Ok(())
 }

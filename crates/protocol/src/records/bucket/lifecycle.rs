@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_types::Timestamp;
+use barrow_types::{StartCorrections, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// When a current object is deleted.
@@ -35,6 +35,18 @@ pub enum Expirable {
     OnlyDeleteMarker(Timestamp),
     NoncurrentVersion(Timestamp),
     IncompleteUpload(Timestamp),
+}
+
+impl Expirable {
+    /// Returns this item with the latest time at which its age may have begun.
+    pub fn correct_start(mut self, corrections: &StartCorrections) -> Self {
+        let (Self::CurrentObject(start)
+        | Self::OnlyDeleteMarker(start)
+        | Self::NoncurrentVersion(start)
+        | Self::IncompleteUpload(start)) = &mut self;
+        *start = start.add_duration(corrections.find_delay(*start));
+        self
+    }
 }
 
 impl LifecycleRule {

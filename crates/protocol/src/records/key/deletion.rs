@@ -109,7 +109,8 @@ impl KeyRecord {
         };
         let Version { label, replaced, ref object, .. } = version;
         let lock = object.as_ref().map(|object| object.attributes.lock).unwrap_or_default();
-        policy.check_lock(|time| lock.permits_deletion(time, request.bypasses_governance))?;
+        policy
+            .check_lock(label, |time| lock.permits_deletion(time, request.bypasses_governance))?;
         match &mut self.history {
             Some(history) if replaced.is_some() => history.remove_noncurrent(label, None),
             _ => self.remove_current(label, view)?,

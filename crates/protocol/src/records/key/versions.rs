@@ -135,7 +135,7 @@ impl KeyRecord {
             _ if !policy.has_object_lock => return Err(KeyError::ObjectLockDisabled),
             AttributeChange::LegalHold(is_held) => attributes.lock.legal_hold = Some(is_held),
             AttributeChange::Retention { retention, bypasses_governance } => {
-                policy.check_lock(|time| {
+                policy.check_lock(label, |time| {
                     attributes.lock.permits_retention(retention, time, bypasses_governance)
                 })?;
                 attributes.lock.retention = retention;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use barrow_types::{Retention, TimeBounds, Timestamp};
+use barrow_types::{Retention, StartCorrections, TimeBounds, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::VersionLabel;
 use crate::records::bucket::{BucketGeneration, BucketInfo, Versioning};
 use crate::records::{DeliveryPolicy, KeyError};
 
@@ -34,6 +35,9 @@ pub struct WritePolicy {
     /// The part of `max_clock_lead` that a short outage explains as well as a jump of the clocks.
     pub possible_outage: Duration,
     pub delivery: DeliveryPolicy,
+    /// See [`TimeBounds`].
+    pub follows_outage: bool,
+    pub corrections: StartCorrections,
 }
 
 impl WritePolicy {
@@ -49,12 +53,20 @@ impl WritePolicy {
             max_clock_lag: time.latest.duration_since(time.wall_time),
             possible_outage: time.earliest_after_outage.duration_since(time.earliest),
             delivery: DeliveryPolicy { rules: settings.delivery.clone(), ..Default::default() },
+            follows_outage: time.follows_outage,
+            corrections: time.corrections,
         }
     }
 
-    /// Fails unless a lock `permits_change` at the earliest time that may be the true one.
-    pub fn check_lock(&self, permits_change: impl Fn(Timestamp) -> bool) -> Result<(), KeyError> {
-        let earliest = self.now.subtract_duration(self.max_clock_lead);
+    /// Fails unless the lock of the version with `label` `permits_change` at the earliest time that
+    /// may be the true one.
+    pub fn check_lock(
+        &self,
+        label: VersionLabel,
+        permits_change: impl Fn(Timestamp) -> bool,
+    ) -> Result<(), KeyError> {
+        let delay = self.max_clock_lead + self.corrections.find_delay(label.published);
+        let earliest = self.now.subtract_duration(delay);
         if permits_change(earliest) {
             Ok(())
         } else if permits_change(earliest.add_duration(self.possible_outage)) {
@@ -66,6 +78,6 @@ impl WritePolicy {
 
     /// Returns the time from which the age of a new version counts.
     pub fn get_latest_time(&self) -> Timestamp {
-        self.now.add_duration(self.max_clock_lag)
+        self.now.add_duration(self.max_clock_lag).to_period_start(self.follows_outage)
     }
 }
