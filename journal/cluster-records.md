@@ -61,6 +61,10 @@ Both concern the loss of the home during a change, and neither was noticed in th
 - A delayed value of the lost home had the same revision as another value of its successor. Values are
   now ordered by the home's generation first, and a successor restarts a prepared deletion.
 
+A third was first accepted by relaxing the model. The lost home can have finished a suspension of versioning that its successor still has pending, so a write used it while
+GetBucketVersioning showed the previous state. A successor now supersedes such a record only once it has finished the change, which gives the same value as the lost home's. A
+read of the settings can therefore recognize it, and finishes it first. The model has no exception any more, and also checks the home's answer.
+
 The check covers 11 mixes of requests with up to 66,222 states, and catches all 13 weakened variants.
 
 ## Load on the home

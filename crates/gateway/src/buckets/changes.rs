@@ -172,6 +172,7 @@ impl LocatedBucket<'_> {
                     record.cancel_any_deletion();
                 }
                 record.advance_change(revision);
+                record.supersede_retired_homes(self.home.generation);
             };
             record = self.change_home(take_step).await?;
         }

@@ -198,12 +198,24 @@ impl BucketRecord {
         }
     }
 
+    /// Returns whether a retired predecessor of the home has begun the pending change of settings. It
+    /// may have finished it too, so another set may already use the new settings.
+    pub fn has_inherited_settings(&self, home_generation: SetGeneration) -> bool {
+        self.home_generation < home_generation
+            && matches!(self.get_pending_change(), Some(BucketChange::Settings(_)))
+            && !self.has_pending_creation()
+    }
+
     /// Makes the record later than every value that a retired predecessor of the home has issued.
     /// One may still be on an old disk or in a delayed message, and may have cancelled a prepared
     /// deletion, which therefore starts again. The home does this after a creation, and before any
-    /// other change. A record without a bucket stays as it is.
+    /// other change. A record without a bucket stays as it is, and so does one that
+    /// [has inherited settings](Self::has_inherited_settings), until that change has finished.
     pub fn supersede_retired_homes(&mut self, home_generation: SetGeneration) {
-        if self.home_generation < home_generation && self.bucket.is_some() {
+        if self.home_generation < home_generation
+            && self.bucket.is_some()
+            && !self.has_inherited_settings(home_generation)
+        {
             self.home_generation = home_generation;
             if let Some(pending) = &mut self.pending
                 && pending.change == BucketChange::PreparedDeletion

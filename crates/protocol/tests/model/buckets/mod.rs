@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use barrow_protocol::records::{
     BucketChange, BucketRecord, BucketSettings, KeyRecord, VersioningStatus,
 };
-use barrow_types::Timestamp;
+use barrow_types::{SetGeneration, Timestamp};
 use stateright::{Model, Property};
 
 use self::steps::{Request, Step, create_version_2};
@@ -88,6 +88,7 @@ fn every_safeguard_of_a_change_is_needed() {
         (Flaw::CancellationIgnored, write),
         (Flaw::ObjectsScannedBeforeUploads, write),
         (Flaw::RetiredHomeNotSuperseded, &[ENABLE, SUSPEND, Step::LoseHome]),
+        (Flaw::InheritedSettingsAreShown, &[SUSPEND, Step::LoseHome]),
         (Flaw::WriterKeepsNoCopy, &[DELETE, Step::BeginPut(OTHER), Step::LoseHome]),
     ] {
         println!("{flaw:?}");
@@ -110,6 +111,7 @@ enum Flaw {
     ObjectsScannedBeforeUploads,
     WriterKeepsNoCopy,
     RetiredHomeNotSuperseded,
+    InheritedSettingsAreShown,
 }
 
 struct Scenario {
@@ -156,6 +158,20 @@ impl State {
 }
 
 impl Scenario {
+    /// While a change of settings is pending, the home answers with the previous ones. No copy may
+    /// have finished that change then.
+    fn is_home_answer_safe(&self, state: &State) -> bool {
+        let home = &state.records[HOME];
+        let is_inherited = self.flaw != Some(Flaw::InheritedSettingsAreShown)
+            && home.has_inherited_settings(SetGeneration(state.map.is_home_retired.into()));
+        let Some(BucketChange::Settings(pending)) = home.get_pending_change() else { return true };
+        let has_finished = |copy: &BucketRecord| {
+            copy.get_revision() > home.get_revision()
+                && copy.get_bucket().is_some_and(|bucket| bucket.settings == **pending)
+        };
+        is_inherited || !state.records[..state.count_active_sets()].iter().any(has_finished)
+    }
+
     fn is_copy_safe(&self, state: &State, copy: &BucketRecord, decided: &BucketRecord) -> bool {
         if !copy.is_usable_copy() {
             return true;
@@ -163,16 +179,6 @@ impl Scenario {
         let used = match self.flaw {
             Some(Flaw::WriterIgnoresPendingSettings) => copy.get_bucket().cloned(),
             _ => copy.compute_effective_bucket(),
-        };
-        // A delayed message of a lost home can finish a change on one copy before the successor does.
-        // Nothing can cancel a pending change of settings, so that copy is only early. It takes a
-        // second request that finishes the change, so other scenarios get no such exception.
-        let has_finishing_request =
-            self.requests.iter().any(|step| matches!(step, Step::Finish | Step::RefuseStale));
-        let may_be_early = state.map.is_home_retired && has_finishing_request;
-        let pending_settings = match decided.get_pending_change() {
-            Some(BucketChange::Settings(settings)) if may_be_early => Some(settings),
-            _ => None,
         };
         let Some((used, decided)) = used.zip(decided.get_bucket()) else {
             return false;
@@ -183,9 +189,7 @@ impl Scenario {
             && (!copy.is_current_copy() || copy.get_bucket() == Some(decided));
         // After the loss of the home, a copy may have a value that the successor never decides.
         (is_current || state.map.is_home_retired)
-            && (keeps_versions(&used.settings)
-                || !keeps_versions(&decided.settings)
-                || pending_settings.is_some_and(|settings| !keeps_versions(settings)))
+            && (keeps_versions(&used.settings) || !keeps_versions(&decided.settings))
             && copy.get_revision() >= state.acknowledged_revision
     }
 }
@@ -252,6 +256,7 @@ impl Model for Scenario {
                 records
                     .iter()
                     .all(|it| scenario.is_copy_safe(state, it, decided) && is_mergeable(it))
+                    && scenario.is_home_answer_safe(state)
                     && (decided.get_bucket().is_some() || state.key.get_object().is_none())
             }),
             Property::sometimes("a change succeeds", |_, state: &State| {

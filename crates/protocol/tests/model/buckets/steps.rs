@@ -273,7 +273,7 @@ impl State {
             Step::Advance(record) => {
                 home.merge_record(&record);
                 home.advance_change(record.get_revision());
-                match (flaw, home.get_revision()) {
+                match (flaw, self.read_home(flaw).get_revision()) {
                     (Some(Flaw::AnswerPrecedesCopies), revision) => {
                         self.acknowledge_revision(revision)
                     }
