@@ -36,6 +36,19 @@ failure. So the refusal first asks the key whether that invocation has published
 
 UploadPartCopy is a part, not a copy: refusing it would break a promotion that has begun.
 
+## A node without reports
+
+A restarted node accepted 35 masters in a full bucket during 3 restarts, because no report and no quota looked the same.
+
+| Option | Verdict |
+|---|---|
+| Sets also report that no quota exists | 460 calls a second in every idle cluster of 48 nodes, and each start would delay writes by up to 5 s |
+| The node's own disks say whether a quota exists | They are outdated after a pause, and a node may have none |
+| **The bucket's record says it** | Chosen. Every write reads that record anyway, so the node remembers for 20 s that it had no quota. Only the first write after an idle time reads it once more |
+
+With a quota, the node asks its peers for their reports, which also gives it the last figure of a set that is down. If no peer has one, it waits 10 s for
+that set and then counts only the others. A 503 would stop all ingest into the bucket for as long as one set is down, for the sake of a soft limit.
+
 ## The usage of a prefix
 
 The totals are by bucket. A scan of each set's index would be faster than a listing, but it has to apply unflushed versions, page around

@@ -3,80 +3,168 @@
 //! A bucket's objects are spread over all sets, so no write can check an exact total. Instead, the
 //! coordinator of each set reports its share to every node. A write looks at the sum in memory, and
 //! makes a call only before it is refused.
+//!
+//! Without recent reports, either no quota exists, or this node has just started or resumed. The
+//! bucket's record then decides, which every write reads anyway. If that has a quota, the write asks
+//! the peers for their reports, and waits for those that are still missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::ReportQuotaUsage;
+use barrow_protocol::messages::{ListQuotaReports, ReportQuotaUsage};
 use barrow_protocol::usage::QuotaUsage;
+use barrow_set_client::Cluster;
 use barrow_types::SetId;
+use barrow_types::version::Feature;
+use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::state::Gateway;
 
 /// The sets stop reporting when the last quota is removed. They report far more often otherwise.
-const REPORT_LIFETIME: Duration = Duration::from_secs(30);
+const REPORT_LIFETIME: Duration = Duration::from_secs(20);
+/// A set that has not reported this long after another one is taken to be down.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const GAUGE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct QuotaReports(Mutex<ReportState>);
+pub struct QuotaReports {
+    state: Mutex<ReportState>,
+    /// Held by the one request that asks the peers.
+    fetch_lock: tokio::sync::Mutex<()>,
+}
 
 #[derive(Default)]
 struct ReportState {
     /// The last report of each set. That of a set that is down remains, because its objects do.
-    by_set: BTreeMap<SetId, BTreeMap<String, QuotaUsage>>,
-    /// The set that has reported last, and when.
-    latest: Option<(SetId, Instant)>,
+    by_set: BTreeMap<SetId, Report>,
+    /// The set that has reported last.
+    latest_set: Option<SetId>,
+    /// Since when this node has had a recent report without interruption.
+    informed_at: Option<Instant>,
+}
+
+struct Report {
+    buckets: BTreeMap<String, QuotaUsage>,
+    /// A peer's report can be older than the earliest instant of this machine.
+    initial_age: Duration,
+    received_at: Instant,
+}
+
+impl Report {
+    fn get_age(&self) -> Duration {
+        self.initial_age + self.received_at.elapsed()
+    }
+
+    fn is_recent(&self) -> bool {
+        self.get_age() < REPORT_LIFETIME
+    }
 }
 
 impl ReportState {
     /// Returns the report that says which quotas exist.
     fn find_latest_report(&self) -> Option<&BTreeMap<String, QuotaUsage>> {
-        let (set, _) = self.latest.filter(|(_, time)| time.elapsed() < REPORT_LIFETIME)?;
-        self.by_set.get(&set)
+        let report = self.by_set.get(&self.latest_set?).filter(|report| report.is_recent())?;
+        Some(&report.buckets)
     }
 
     fn sum_usage(&self, bucket: &str) -> Option<QuotaUsage> {
         let quota_bytes = self.find_latest_report()?.get(bucket)?.quota_bytes;
-        let shares = self.by_set.values().filter_map(|report| report.get(bucket));
+        let shares = self.by_set.values().filter_map(|report| report.buckets.get(bucket));
         Some(QuotaUsage { quota_bytes, used_bytes: shares.map(|share| share.used_bytes).sum() })
+    }
+
+    /// Returns whether every set has reported recently, or has had the time to.
+    fn has_all_reports(&self, cluster: &Cluster) -> bool {
+        let has_reported = |id| self.by_set.get(&id).is_some_and(Report::is_recent);
+        self.find_latest_report().is_some()
+            && (self.informed_at.is_some_and(|time| time.elapsed() >= REPORT_TIMEOUT)
+                || cluster.list_active_sets().iter().all(|set| has_reported(set.id)))
     }
 }
 
 impl QuotaReports {
-    pub fn record_report(&self, ReportQuotaUsage { set, buckets }: ReportQuotaUsage) {
-        let mut state = self.0.lock();
-        state.by_set.insert(set, buckets);
-        state.latest = Some((set, Instant::now()));
+    /// Ignores a report whose `age` exceeds that of the set's last one.
+    pub fn record_report(
+        &self,
+        ReportQuotaUsage { set, buckets }: ReportQuotaUsage,
+        age: Duration,
+    ) {
+        let state = &mut *self.state.lock();
+        let is_latest = |set| state.by_set.get(&set).is_none_or(|known| age <= known.get_age());
+        if !is_latest(set) {
+            return;
+        }
+        if state.find_latest_report().is_none() {
+            state.informed_at = Some(Instant::now());
+        }
+        if state.latest_set.is_none_or(is_latest) {
+            state.latest_set = Some(set);
+        }
+        state.by_set.insert(set, Report { buckets, initial_age: age, received_at: Instant::now() });
     }
 
-    /// Returns `None` unless the latest reports show that `bucket` has exceeded its quota.
-    pub fn find_exceeded_quota(&self, bucket: &str) -> Option<QuotaUsage> {
-        self.0.lock().sum_usage(bucket).filter(|usage| usage.is_exceeded())
+    /// Returns the reply to [`ListQuotaReports`].
+    pub fn list_reports(&self) -> Vec<(ReportQuotaUsage, Duration)> {
+        let convert = |(&set, report): (_, &Report)| {
+            (ReportQuotaUsage { set, buckets: report.buckets.clone() }, report.get_age())
+        };
+        self.state.lock().by_set.iter().map(convert).collect()
     }
 
     fn list_usages(&self) -> Vec<QuotaUsage> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let buckets = state.find_latest_report().into_iter().flat_map(BTreeMap::keys);
         buckets.filter_map(|bucket| state.sum_usage(bucket)).collect()
     }
 }
 
 impl Gateway {
-    /// Compares the `reported` usage with the current quota of `bucket`, so that a raised or removed
-    /// quota takes effect at once. Returns `None` unless that is exceeded too.
-    pub async fn confirm_exceeded_quota(
+    /// Returns whether this node knows without a call that `bucket` may get new objects.
+    pub fn is_within_quota(&self, bucket: &str) -> bool {
+        let state = self.quotas.state.lock();
+        if state.find_latest_report().is_none() {
+            return !self.cluster.versions.has_feature(Feature::QUOTAS)
+                || self.known_buckets.lacks_quota(bucket, REPORT_LIFETIME);
+        }
+        let is_within = |it: QuotaUsage| !it.is_exceeded() && state.has_all_reports(&self.cluster);
+        state.sum_usage(bucket).is_none_or(is_within)
+    }
+
+    /// Returns the usage of `bucket` if it exceeds the quota. It reads that quota, so that a raised or
+    /// removed one takes effect at once. It does not return while no set reports.
+    pub async fn find_exceeded_quota(
         &self,
         bucket: &str,
-        reported: QuotaUsage,
     ) -> Result<Option<QuotaUsage>, StoreError> {
-        let quota_bytes = self.get_bucket_quota(bucket).await?;
-        let usage = quota_bytes.map(|quota_bytes| QuotaUsage { quota_bytes, ..reported });
-        Ok(usage.filter(|usage| usage.is_exceeded()))
+        let Some(quota_bytes) = self.get_bucket_quota(bucket).await? else { return Ok(None) };
+        self.wait_for_quota_reports().await;
+        let reported = self.quotas.state.lock().sum_usage(bucket);
+        let used_bytes = reported.map_or(0, |usage| usage.used_bytes);
+        Ok(Some(QuotaUsage { quota_bytes, used_bytes }).filter(|usage| usage.is_exceeded()))
+    }
+
+    /// The peers also have the last report of a set that is down.
+    async fn wait_for_quota_reports(&self) {
+        let has_all_reports = || self.quotas.state.lock().has_all_reports(&self.cluster);
+        let _guard = self.quotas.fetch_lock.lock().await;
+        if has_all_reports() {
+            return;
+        }
+        let disks = self.cluster.get_local_set().get_disks();
+        let nodes = BTreeSet::from_iter(disks.map(|disk| disk.node));
+        let calls = nodes.into_iter().map(|node| self.cluster.call_node(node, &ListQuotaReports));
+        for (report, age) in join_all(calls).await.into_iter().flatten().flatten() {
+            self.quotas.record_report(report, age);
+        }
+        while !has_all_reports() {
+            sleep(REPORT_POLL_INTERVAL).await;
+        }
     }
 
     /// The metrics need no signature, so they name no bucket. It never returns.

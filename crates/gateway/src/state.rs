@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_protocol::messages::GatewayLoad;
-use barrow_protocol::records::RevocationRecord;
+use barrow_protocol::records::{BucketRecord, RevocationRecord};
 use barrow_runtime::Environment;
 use barrow_set_client::{Cluster, SharedRead};
 use barrow_types::encoding::Versioned;
@@ -13,6 +14,7 @@ use barrow_types::{RegisterId, SetId, UploadId};
 use lru::LruCache;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use tokio::time::Instant;
 
 use crate::created_keys::CreatedKeys;
 use crate::quotas::QuotaReports;
@@ -20,24 +22,32 @@ use crate::request_watch::QuorumContacts;
 
 const MAX_KNOWN_BUCKETS: usize = 4096;
 
-/// Buckets that existed when this node last read them.
+/// Buckets that existed when this node last read them. One without a quota has the time of that read.
 #[derive(Default)]
-pub struct KnownBuckets(pub Mutex<BTreeSet<String>>);
+pub struct KnownBuckets(pub Mutex<BTreeMap<String, Option<Instant>>>);
 
 impl KnownBuckets {
     pub fn contains(&self, name: &str) -> bool {
-        self.0.lock().contains(name)
+        self.0.lock().contains_key(name)
     }
 
-    pub(crate) fn record_existence(&self, name: &str, exists: bool) {
-        let mut names = self.0.lock();
-        if !exists {
-            names.remove(name);
-        } else if !names.contains(name) {
-            if names.len() >= MAX_KNOWN_BUCKETS {
-                names.clear();
+    /// Returns whether the bucket had no quota at a read within the last `max_age`.
+    pub(crate) fn lacks_quota(&self, name: &str, max_age: Duration) -> bool {
+        self.0.lock().get(name).copied().flatten().is_some_and(|time| time.elapsed() < max_age)
+    }
+
+    pub(crate) fn record_read(&self, name: &str, record: &BucketRecord) {
+        let (mut buckets, time) =
+            (self.0.lock(), record.get_quota_bytes().is_none().then(Instant::now));
+        if record.get_bucket().is_none() {
+            buckets.remove(name);
+        } else if let Some(known_time) = buckets.get_mut(name) {
+            *known_time = time;
+        } else {
+            if buckets.len() >= MAX_KNOWN_BUCKETS {
+                buckets.clear();
             }
-            names.insert(name.to_owned());
+            buckets.insert(name.to_owned(), time);
         }
     }
 }

@@ -1,12 +1,14 @@
 //! The calls that address a node as a whole.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
-    GetGatewayLoad, IsPutRunning, ReportQuotaUsage, ScanIndexes, SetFaultErrno, StartRepair,
+    GetGatewayLoad, IsPutRunning, ListQuotaReports, ReportQuotaUsage, ScanIndexes, SetFaultErrno,
+    StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::encoding::encode_value;
@@ -29,7 +31,16 @@ impl NodeHandler<GetGatewayLoad> for Node {
 
 impl NodeHandler<ReportQuotaUsage> for Node {
     async fn handle_call(self: &Arc<Self>, report: ReportQuotaUsage) {
-        self.gateway.quotas.record_report(report);
+        self.gateway.quotas.record_report(report, Duration::ZERO);
+    }
+}
+
+impl NodeHandler<ListQuotaReports> for Node {
+    async fn handle_call(
+        self: &Arc<Self>,
+        _: ListQuotaReports,
+    ) -> Vec<(ReportQuotaUsage, Duration)> {
+        self.gateway.quotas.list_reports()
     }
 }
 

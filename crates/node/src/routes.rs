@@ -21,6 +21,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<GetConfigSummary>();
     router.add_node_call::<GetGatewayLoad>();
     router.add_node_call::<ReportQuotaUsage>();
+    router.add_node_call::<ListQuotaReports>();
     router.add_node_call::<ChangeFaults>();
     router.add_node_call::<SetFaultErrno>();
     router.add_disk_call::<Replica, ReadFormatState>();

@@ -12,14 +12,17 @@ impl Request {
     /// again. That object may be what has filled the bucket.
     pub async fn check_quota(&self, invocation: Option<Invocation>) -> Result<()> {
         let (gateway, bucket) = (self.get_gateway(), &self.target.bucket);
-        let Some(reported) = gateway.quotas.find_exceeded_quota(bucket) else { return Ok(()) };
+        if gateway.is_within_quota(bucket) {
+            return Ok(());
+        }
         // A request with a body has no permit yet.
         let _permit = match self.get_pool_permit() {
             None => Some(self.enter_pool(&self.service.pools.metadata, self.get_set()).await?),
             Some(_) => None,
         };
-        let confirmation = Box::pin(gateway.confirm_exceeded_quota(bucket, reported));
-        let Some(usage) = confirmation.await? else { return Ok(()) };
+        let deadline = self.get_outage_deadline(self.arrival);
+        let search = Box::pin(self.wait_for_read(deadline, || gateway.find_exceeded_quota(bucket)));
+        let Some(usage) = search.await? else { return Ok(()) };
         if let Some(invocation) = invocation
             && Box::pin(gateway.find_published_object(&self.target, invocation)).await?.is_some()
         {

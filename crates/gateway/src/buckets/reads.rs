@@ -59,17 +59,23 @@ impl Gateway {
     }
 
     /// Returns the settings as a client has configured them. The read is linearizable, so it needs
-    /// the bucket's home while they are changing.
+    /// the bucket's home while they are changing, and every set if a reset of the home has interrupted that.
     pub async fn get_bucket_settings(&self, name: &str) -> Result<BucketSettings, StoreError> {
         let read = BucketRead { is_copy_sufficient: BucketRecord::is_current_copy, ..ANY_SET };
-        let record = self.read_bucket(name, read).await?;
+        let mut record = self.read_bucket(name, read).await?;
+        let bucket = self.locate_bucket(name);
+        if record.has_inherited_settings(bucket.home.generation) {
+            record = Box::pin(bucket.finish_change(bucket.read_home().await?)).await?;
+        }
         Ok(record.get_bucket().ok_or(StoreError::NoSuchBucket)?.settings.clone())
     }
 
     /// Returns the quota that the last successful change has set, or a later one. It is `None` for a
     /// bucket that does not exist.
     pub(crate) async fn get_bucket_quota(&self, name: &str) -> Result<Option<u64>, StoreError> {
-        Ok(self.read_bucket(name, ANY_SET).await?.get_quota_bytes())
+        let record = self.read_bucket(name, ANY_SET).await?;
+        self.known_buckets.record_read(name, &record);
+        Ok(record.get_quota_bytes())
     }
 
     /// Like [`Self::get_key_bucket`], but cancels a pending deletion. A writer must call this after
@@ -152,7 +158,7 @@ impl Gateway {
         name: &str,
         record: &BucketRecord,
     ) -> Result<BucketInfo, StoreError> {
-        self.known_buckets.record_existence(name, record.get_bucket().is_some());
+        self.known_buckets.record_read(name, record);
         record.compute_effective_bucket().ok_or(StoreError::NoSuchBucket)
     }
 }

@@ -1,6 +1,7 @@
 //! How the nodes learn which buckets have exceeded their quotas.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use barrow_types::SetId;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use crate::envelope::NodeCall;
 use crate::usage::QuotaUsage;
 
 /// The coordinator of `set` sends this to every node periodically, while any bucket has a quota.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ReportQuotaUsage {
     pub set: SetId,
     /// Every bucket with a quota, and its bytes in `set`.
@@ -19,4 +20,14 @@ pub struct ReportQuotaUsage {
 impl NodeCall for ReportQuotaUsage {
     const METHOD: &str = "quota.report";
     type Reply = ();
+}
+
+/// Replies with the last report of each set that the node has received, and the age of that report.
+#[derive(Serialize, Deserialize)]
+pub struct ListQuotaReports;
+
+impl NodeCall for ListQuotaReports {
+    const METHOD: &str = "quota.list_reports";
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    type Reply = Vec<(ReportQuotaUsage, Duration)>;
 }

@@ -9,7 +9,7 @@ use super::audit_log::wait_for_line;
 use super::privileges::build_copy;
 use super::{build_request, get_code, start_small_cluster};
 use crate::operations::{run_command, wait_for_output};
-use crate::{BUCKET, MIB, configure_cluster, start_cluster_with};
+use crate::{BUCKET, MIB, configure_cluster, start_cluster_with, wait_for_answer};
 
 const REFUSAL: &str = "QuotaExceeded";
 
@@ -64,6 +64,26 @@ async fn quota_counts_versions_and_uploads_of_all_sets_and_lets_a_master_finish(
         client.delete_version(BUCKET, key, version).await?;
     }
     wait_for_code(&cluster, "OK").await
+}
+
+#[tokio::test]
+async fn started_node_accepts_nothing_in_a_full_bucket() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    client.create_bucket("unlimited").await?;
+    client.put_object(BUCKET, "object", "content").await?;
+    cluster.run_command(&["admin", "set-quota", BUCKET, "5"]).await?;
+    wait_for_code(&cluster, REFUSAL).await?;
+    // The peers have the reports at first, and then no node has.
+    for nodes in [0..1, 0..3] {
+        cluster.kill_nodes(nodes.clone()).await?;
+        cluster.start_nodes(nodes).await?;
+        let client = &cluster.create_node_client(0);
+        let upload = wait_for_answer(async || client.create_upload(BUCKET, "next").await).await?;
+        assert_eq!(get_code(upload), REFUSAL);
+        wait_for_answer(async || client.put_object("unlimited", "object", "content").await)
+            .await??;
+    }
+    Ok(())
 }
 
 #[tokio::test]
