@@ -93,6 +93,9 @@ begun, so the proposed fix of dating it so changed nothing: the whole upload fit
 | Every write waits for its own second | One write a second for a key, while it holds a permit |
 | **Only large objects wait** | Chosen: multipart uploads, objects from 5 MiB, and sharded objects that replace an empty one |
 
+One client can therefore complete one multipart upload a second for one key. Other keys and concurrent uploads do not wait for each other, and a master takes far longer, so that stays.
+`repeated_complete_finds_a_version_whose_completion_is_forgotten` took 256 s for that reason. It now makes its intermediate uploads 24 at a time, with the same number and checks.
+
 The wait is at most 1 s, once, and only if the key was written in the current second. One client that overwrites one key with such objects in a loop
 is now limited to one a second; that was not measured. Small objects, and uploads of one key that overlap, can still share a second. For those, 412 is the
 only answer that cannot mix two objects, and `If-Match` works.

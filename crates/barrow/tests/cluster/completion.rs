@@ -250,8 +250,9 @@ async fn repeated_complete_finds_a_version_whose_completion_is_forgotten() -> Re
         anyhow::Ok((client.complete_upload(&upload, &parts).await?, upload, parts))
     };
     let (etag, upload, parts) = upload_version().await?;
-    for _ in 1..MAX_COMPLETION_COUNT {
-        upload_version().await?;
+    // Successive Completes of one key would each wait for the next second.
+    for batch in Vec::from_iter(1..MAX_COMPLETION_COUNT).chunks(24) {
+        futures::future::try_join_all(batch.iter().map(|_| upload_version())).await?;
     }
     let (.., other_parts) = upload_version().await?;
     assert_eq!(client.complete_upload(&upload, &parts).await?, etag);

@@ -163,7 +163,7 @@ async fn archived_clusters_open_with_all_their_state() -> Result<()> {
         let cluster = start_archived_cluster(builder, &entry?.path()).await?;
         let record = fs::read(cluster.config_path.with_file_name(RECORD_FILE))?;
         let ArchiveRecord { state, completed } = serde_json::from_slice(&record)?;
-        assert_eq!(VisibleState::read_from(&cluster.create_client()).await?, state);
+        state.assert_visible(&cluster.create_client()).await?;
         verify_maintenance(&cluster, &state, &completed.get_upload()).await?;
         verify_uploads(&cluster.create_client(), &state, &completed).await?;
         let nodes = Vec::from_iter(0..12);
@@ -192,7 +192,7 @@ async fn verify_maintenance(
         cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{key}")]).await?;
     }
     cluster.kill_nodes(4..8).await?;
-    assert_eq!(&VisibleState::read_from(&cluster.create_client()).await?, state);
+    state.assert_visible(&cluster.create_client()).await?;
     cluster.start_nodes(4..8).await?;
     cluster.wait_until_healthy().await
 }

@@ -107,7 +107,7 @@ async fn old_release_that_starts_later_never_joins_an_upgraded_node() -> Result<
     let has_refused =
         || async { Ok(cluster.get_status().await?["nodes"][0]["disks"][0]["state"] == "foreign") };
     wait_until("the old release refuses the disk", has_refused).await?;
-    assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
+    expected.assert_visible(&cluster.create_node_client(0)).await?;
     assert!(read_files(&cluster.nodes[0].disks)? == converted_files);
 
     cluster.kill_nodes(0..12).await?;
@@ -116,6 +116,6 @@ async fn old_release_that_starts_later_never_joins_an_upgraded_node() -> Result<
         restart_with(&mut cluster, index, NEW_BINARY).await?;
     }
     cluster.wait_until_healthy().await?;
-    assert_eq!(VisibleState::read_from(&cluster.create_client()).await?, expected);
+    expected.assert_visible(&cluster.create_client()).await?;
     Ok(())
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::HISTORY_BUCKET;
 use crate::BUCKET;
 
+const CRC64_HEADER: &str = "x-amz-checksum-crc64nvme";
 const HEADER_PREFIXES: [&str; 8] = [
     "content-",
     "etag",
@@ -21,7 +22,7 @@ const HEADER_PREFIXES: [&str; 8] = [
     "x-amz-tagging-count",
 ];
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VisibleState {
     buckets: BucketList,
     pub objects: BTreeMap<String, ObjectState>,
@@ -29,14 +30,14 @@ pub struct VisibleState {
     history: Option<HistoryState>,
 }
 
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct HistoryState {
     settings: BTreeMap<String, String>,
     /// The key and id of each version in the listing's order, and its content unless it is a marker.
     versions: Vec<(String, String, Option<ContentState>)>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ObjectState {
     listed_size: u64,
     listed_etag: String,
@@ -45,14 +46,14 @@ pub struct ObjectState {
     content: ContentState,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct ContentState {
     headers: BTreeMap<String, String>,
     /// The body as runs of equal bytes.
     runs: Vec<(u8, usize)>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub struct UploadState {
     key: String,
@@ -68,13 +69,13 @@ struct UploadList {
     uploads: Vec<UploadState>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct BucketList {
     buckets: BTreeMap<String, Vec<ListedBucket>>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct ListedBucket {
     name: String,
@@ -106,12 +107,9 @@ impl ContentState {
                 headers.insert(name.to_string(), value.to_str()?.to_owned());
             }
         }
-        // Releases before 0.5.0 returned no CRC64NVME beside the client's checksum.
-        if headers.contains_key("x-amz-checksum-crc32")
-            && let Some(actual) = headers.remove("x-amz-checksum-crc64nvme")
-        {
+        if let Some(actual) = headers.get(CRC64_HEADER) {
             let expected = crc_fast::crc64_nvme(&response.body).to_be_bytes();
-            assert_eq!(actual, BASE64_STANDARD.encode(expected));
+            assert_eq!(*actual, BASE64_STANDARD.encode(expected));
         }
         Ok(Self { headers, runs: list_runs(&response.body) })
     }
@@ -139,6 +137,27 @@ impl HistoryState {
 }
 
 impl VisibleState {
+    /// Fails unless `client` sees this state. An object may have gained a CRC64NVME, which releases
+    /// before 0.5.0 did not return beside the client's checksum.
+    pub async fn assert_visible(&self, client: &Client) -> Result<()> {
+        let mut actual = Self::read_from(client).await?;
+        for (actual, expected) in actual.list_contents().zip(self.clone().list_contents()) {
+            if expected.headers.contains_key("x-amz-checksum-crc32")
+                && !expected.headers.contains_key(CRC64_HEADER)
+            {
+                actual.headers.remove(CRC64_HEADER);
+            }
+        }
+        assert_eq!(&actual, self);
+        Ok(())
+    }
+
+    fn list_contents(&mut self) -> impl Iterator<Item = &mut ContentState> {
+        let versions = self.history.iter_mut().flat_map(|history| &mut history.versions);
+        let objects = self.objects.values_mut().map(|object| &mut object.content);
+        objects.chain(versions.filter_map(|(_, _, content)| content.as_mut()))
+    }
+
     pub async fn read_from(client: &Client) -> Result<Self> {
         let buckets: BucketList =
             client.send(&Request::new(Method::GET, "/")).await?.parse_xml()?;

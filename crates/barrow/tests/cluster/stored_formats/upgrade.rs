@@ -136,12 +136,12 @@ async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<(
     for index in 0..11 {
         replace_program(&mut cluster, index, NEW_BINARY).await?;
         if index % 5 == 0 {
-            assert_eq!(VisibleState::read_from(&client).await?, expected);
+            expected.assert_visible(&client).await?;
         }
     }
     replace_program(&mut cluster, 0, &get_release_binary()?).await?;
     replace_program(&mut cluster, 11, NEW_BINARY).await?;
-    assert_eq!(VisibleState::read_from(&cluster.create_node_client(0)).await?, expected);
+    expected.assert_visible(&cluster.create_node_client(0)).await?;
     change_buckets_with_both_programs(&[0, 1].map(|it| cluster.create_node_client(it))).await?;
     // The metric of a release is outdated for 1 s after a start. A version that has risen never falls.
     let version = read_release_cluster_version()?;
@@ -149,7 +149,7 @@ async fn upgrade_under_load_permits_a_rollback_and_keeps_all_state() -> Result<(
 
     replace_program(&mut cluster, 0, NEW_BINARY).await?;
     wait_until("the version rises", || has_write_version(&cluster, &nodes, NEWEST_VERSION)).await?;
-    assert_eq!(VisibleState::read_from(&client).await?, expected);
+    expected.assert_visible(&client).await?;
     client.set_versioning(LOAD_BUCKET, "Suspended").await?;
     load.verify_masters(&client).await?;
     wait_for_success(&cluster, &["status"]).await
@@ -182,7 +182,7 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
     std::fs::remove_file(&dead_disk)?;
     std::fs::rename(&moved_disk, &dead_disk)?;
     wait_for_success(&cluster, &["status"]).await?;
-    assert_eq!(VisibleState::read_from(&cluster.create_node_client(11)).await?, expected);
+    expected.assert_visible(&cluster.create_node_client(11)).await?;
     Ok(())
 }
 
