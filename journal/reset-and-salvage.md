@@ -110,15 +110,38 @@ The last one had nothing to do with merging. Salvage listed the old directories 
 | A second export kept the `is_latest` and the missing legal hold of 3 outdated disks | Any index entry ended the export | The entry names its source, and a better source replaces it. Replacing every differing entry would have made the result depend on the order of the commands |
 | `--from` with a disk of another set started the lost set without its keys | Only the disk's own set was checked | Such a disk makes the reset require 4 databases of every named set |
 | A restored version of a key that had changed its set was also listed as `too few disks` | The old disks of both sets judged it | Those of another set judge only the versions that they have a record of |
-| A reset that 0.4.0 began from 3 outdated survivors keeps their versions when it is repeated | The first import decides | Open. A new generation would discard them, but a reset must not retire a successor that another can still activate. A finished reset by 0.4.0 has the same versions |
-| An empty multipart object loses its part list, and its copy has another ETag | The import makes it inline, so that it needs no salvage | Kept and documented |
+| A reset that 0.4.0 began from 3 outdated survivors keeps their versions when it is repeated | The first import decides | See below |
+| An empty multipart object loses its part list, and its copy has another ETag | The import makes it inline, so that it needs no salvage | Its one part follows from its ETag and checksum algorithm, and clients see parts by position, so it is derived |
 
 For the log, a search for intact frames at every offset would also find damage to a length. But an inline object can contain a frame, and one torn append
 could then make all 12 disks blank at once. A crash while the log is being zeroed is as correlated, which is why the later frame must have a change that redb lacks.
-Damage to the last frame or to a length therefore remains a rollback. Left to do: a salt per log in each CRC would make the search safe.
+
+Damage to the last frame or to a length needed something weaker than blank:
+
+| Option | Verdict |
+|---|---|
+| A salt in each CRC, and a search | Finds a damaged length, but not a damaged last frame |
+| A mark after each fsync, or each frame twice | A second write, and one bad sector takes both |
+| Call a frame torn if one of its sectors is zero | A guess: inline objects have zeros too |
+| **Any undecoded byte or bad sector keeps a reset from counting the disk, until it has caught up** | Chosen. An empty file keeps that across the zeroing of the log. Live quorums ignore it, so a power failure that tears all 12 logs stops nothing |
+
+The cost is that a survivor whose log a power failure has torn together with the loss does not count. A disk that is too full for the file opens without it.
+
+A successor of 0.4.0 must be retired again, but never one that a running reset can still activate. The sign of its origin must therefore be atomic with the generation.
+
+| Option | Verdict |
+|---|---|
+| No completion entry in the retirements | An upgraded node writes that entry for a reset that a 0.4.0 node directs |
+| An entry that is announced before the disks are retired | An interrupted announcement would vouch for the older generation |
+| **This release's generations count from 2^34** | Chosen. It needs no state, and no reset of this release fills or activates a lower one |
+
+A reset with `--from` now announces an entry in the retirements before it retires a disk, and a reset with fewer than 4 databases refuses while that entry names the last complete
+generation. Storing the paths was rejected above. Always demanding a flag for an empty set would have broken the documented command. `--abandon-import` is the way out.
+
+A disk that has restarted while read-only was suspected to count as replaced. It does not, because it announces no start that it has not stored: `drive_that_has_restarted_read_only_counts`.
 
 The review of the replaced tests found four weaker ones. Nine returned disks now get a PUT again, and one reset imports 360 versions of a key with a missed
-change of tags. No test salvages the disks of a higher, forgotten generation. The test of power failures rewinds its drives, and now also removes the state
+change of tags. The test of power failures rewinds its drives, and now also removes the state
 files, without which the reset rightly refuses the rewound survivor.
 
 With the state files, a cluster that lost all labels within 2 s of its format could not be reset: the nodes knew the generation, but the replicator had not yet
@@ -134,10 +157,12 @@ programs before it retires disks, and the version before it fills a successor.
 | `outdated_survivors.rs`: gaps, settings, bucket deletions and revocations that 3 survivors missed | `reset_sources.rs`: the reset refuses with 3, and has all those changes with a fourth disk. Its tests of replaced disks, partial databases, admin key proofs and a second reset moved there |
 | `overlooked_sets.rs`, and its two known issues | `reset_with_an_outdated_file_waits_for_the_added_nodes`, and `stored_formats/unfinished_resets.rs` |
 | `salvage_changes.rs`, `salvage_order.rs`, two known issues of `old_disks.rs`, and in `salvage.rs` the tests of logged deletions and of requests without effect | `salvage_histories.rs` compares every version list with a model after each command, with 0 to 7 survivors. `disks_of_an_earlier_generation_undo_no_deletion_that_was_lost_with_a_later_one` |
-| `disks_of_a_forgotten_higher_generation_do_not_retire_the_set` | None: salvage reads no retirements any more |
+| `disks_of_a_forgotten_higher_generation_do_not_retire_the_set` | `drives_of_a_forgotten_higher_generation_are_only_exported` |
 | The unit tests of `restoration.rs` | `import/tests.rs` |
 | The model's salvage after activation | A second reset that imports a key which the first has omitted |
 | The simulation's schedules of gaps | `drives_of_an_interrupted_reset_are_no_survivors`, `successor_that_is_lost_before_it_is_complete_is_no_predecessor`, `paused_reset_undoes_no_deletion_of_its_key_or_bucket` |
+
+In the two schedules of a paused reset, the second reset now passes `--abandon-import`, without which it refuses. Their checks are unchanged.
 
 Tests that reset a single set with fewer than 4 survivors now name old disks with `--from`, or keep 4 survivors. The full successor's test expects
 its omitted keys in the export bucket.

@@ -4,14 +4,12 @@ An independent test's report, with what became of each find. [The design](../res
 
 | Find | Outcome |
 |---|---|
-| 1 | Fixed if an intact frame follows the corrupt one. Damage to the last frame or to a length remains a rollback |
+| 1 | Fixed, also for the last frame and for a length |
 | 2, 3, 7, 8 | Fixed. Their scripts pass, and all but 8 have a test |
 | 4 | Belongs to the creation of buckets, which now needs every set. The script was not run again |
-| 5 | Documented |
-| 6 | Open, and documented. An export has the later versions |
-| Weaker tests 1, 3, 4 and 5 | Added |
-| Weaker test 2 | Open |
-| Suspicions | The first is documented, and `erase-retired` prints the errors. By reading `finish_resets`, the second is real, and it is a known issue. The third was not examined |
+| 5, 6 | Fixed, with tests |
+| Weaker tests | Added |
+| Suspicions | The first is documented, and `erase-retired` prints the errors. The second was real, and is fixed. The third is not real. Both have a test |
 
 ## Promises tested
 

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use barrow_admission::{Admission, Refusal};
 use barrow_config::{AccessKey, FaultsConfig};
+use barrow_maintenance::ResetRequest;
 use barrow_maintenance::{FormatError, RetirementError};
 use barrow_node::Node;
 use barrow_protocol::messages;
@@ -37,7 +38,6 @@ pub use crate::confirm_clock::ConfirmClock;
 pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
 pub use crate::moves::{ControlDrains, RemoveNodes, SuspendSpares};
 pub use crate::quotas::{MeasurePrefix, SetQuota};
-use crate::retirement::ResetSet;
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
 pub use crate::stop_check::CheckStop;
@@ -95,7 +95,7 @@ impl AdminHandler for AdminApi {
                 | ListUploads::NAME
                 | ChangeFaults::NAME,
             ) => QuorumRequirement::Diagnostic,
-            Some(FormatCluster::NAME | ResetSet::NAME) => QuorumRequirement::Recovery,
+            Some(FormatCluster::NAME | ResetRequest::NAME) => QuorumRequirement::Recovery,
             _ => QuorumRequirement::Required,
         }
     }

@@ -1,10 +1,10 @@
 //! The calls of `reset-set`, `salvage` and `erase-retired`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_maintenance::{
-    ResetReport, RetirementError, SalvageEntry, SalvagePage, SalvageSource, SalvageSources,
+    ResetReport, ResetRequest, RetirementError, SalvageEntry, SalvagePage, SalvageSource,
+    SalvageSources,
 };
 use barrow_s3::{ErrorCode, Response, Result, S3Error};
 use barrow_types::{ObjectKey, SetId};
@@ -16,15 +16,7 @@ use crate::{AdminApi, decode_call, encode_reply};
 /// These calls take longer the more keys or files a set has.
 const CALL_TIMEOUT: Duration = Duration::from_hours(12);
 
-#[derive(Serialize, Deserialize)]
-pub struct ResetSet {
-    /// Release 0.4.0 lacks this name, and so refuses the call instead of trusting too few survivors.
-    pub sets: BTreeSet<SetId>,
-    /// The directories in which further old disks are mounted.
-    pub paths: Vec<String>,
-}
-
-impl AdminCall for ResetSet {
+impl AdminCall for ResetRequest {
     const NAME: &str = "reset-set";
     const TIMEOUT: Duration = CALL_TIMEOUT;
     const IS_REPEATABLE: bool = true;
@@ -97,9 +89,8 @@ impl AdminCall for EndSuspension {
 pub(crate) async fn route_call(api: &AdminApi, name: &str, body: &[u8]) -> Result<Response> {
     let (administration, gateway) = (&api.node.administration, &api.node.gateway);
     match name {
-        ResetSet::NAME => {
-            let ResetSet { sets, paths } = decode_call(body)?;
-            encode_result::<ResetSet>(administration.reset_sets(&sets, &paths).await)
+        ResetRequest::NAME => {
+            encode_result::<ResetRequest>(administration.reset_sets(&decode_call(body)?).await)
         }
         EndSuspension::NAME => encode_reply::<EndSuspension>(gateway.end_suspension().await?),
         FindSalvageSources::NAME => {

@@ -29,11 +29,12 @@ pub fn read_around_bad_sectors(
 }
 
 /// Reads all of `file`, which is open at `path`, into the page cache. Its bad sectors are
-/// overwritten, which makes the device remap them.
+/// overwritten, which makes the device remap them. `record_loss` precedes each such write.
 pub fn zero_bad_sectors(
     file_system: &dyn FileSystem,
     path: &str,
     file: &dyn File,
+    record_loss: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     let file_size = file.get_size()?;
     let get_length = |offset: u64, max_length: usize| max_length.min((file_size - offset) as usize);
@@ -42,6 +43,7 @@ pub fn zero_bad_sectors(
         let extent = &mut buffer[..get_length(start, EXTENT_SIZE)];
         for offset in read_extent(file_system, path, file, extent, start)? {
             tracing::error!(path, offset, "overwriting a bad sector with zeros");
+            record_loss()?;
             file.write_all_at(&vec![0; get_length(offset, ALIGNMENT)], offset)?;
             file.sync_data()?;
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use barrow_hashing::{Crc64, combine_crc64s};
+use barrow_hashing::{Crc64, combine_crc64s, derive_empty_part};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     Answer, Invocation, KeyError, KeyRecord, PublishedObject, ReplicationStatus,
@@ -151,9 +151,13 @@ impl OpenObject {
         }
     }
 
-    /// Returns `None` for an object that is stored in its register.
+    /// Returns `None` for an object that a PutObject has stored in its register.
     pub async fn load_manifest(&self) -> Result<Option<Arc<Manifest>>, StoreError> {
-        let ObjectData::Sharded { manifest, .. } = self.info.data else { return Ok(None) };
+        let ObjectData::Sharded { manifest, .. } = self.info.data else {
+            let create_manifest =
+                |part| Manifest::new(self.key.name.clone(), self.info.upload_id, vec![part]);
+            return Ok(derive_empty_part(&self.info).map(create_manifest).map(Arc::new));
+        };
         let upload = self.key.get_upload_ref(self.info.upload_id);
         self.key.set.load_manifest(upload, manifest).await.map(Some)
     }

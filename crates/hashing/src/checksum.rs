@@ -1,6 +1,9 @@
 //! The `x-amz-checksum-*` family, and the digests of multipart objects.
 
-use barrow_types::{Checksum, ChecksumAlgorithm, ChecksumType, ETag, PartInfo};
+use barrow_types::{
+    Checksum, ChecksumAlgorithm, ChecksumType, ETag, EncodedPartFields, ObjectInfo, PartFields,
+    PartInfo, PartVersion,
+};
 use crc_fast::CrcAlgorithm;
 use md5::{Digest, Md5};
 use sha1::Sha1;
@@ -62,6 +65,23 @@ pub fn compute_checksum(algorithm: ChecksumAlgorithm, data: &[u8]) -> Checksum {
     let mut hasher = ChecksumHasher::new(algorithm);
     hasher.update(data);
     hasher.finish()
+}
+
+/// Returns the only part of `object`, if that is empty and was uploaded in parts. A reset keeps such an
+/// object without its manifest.
+pub fn derive_empty_part(object: &ObjectInfo) -> Option<PartInfo> {
+    // The parts of an upload that has named no algorithm have the CRC64NVME only as an optional field.
+    let algorithm = object.checksum.as_ref().map(|(_, checksum)| checksum.algorithm);
+    let algorithm = algorithm.filter(|&algorithm| algorithm != ChecksumAlgorithm::Crc64Nvme);
+    (object.size == 0 && object.etag.part_count == Some(1)).then(|| PartInfo {
+        number: 1,
+        version: PartVersion { counter: 0, attempt_id: 0 },
+        size: 0,
+        md5: Md5::digest([]).into(),
+        checksum: algorithm.map(|algorithm| compute_checksum(algorithm, &[])),
+        modified: object.modified,
+        optional: EncodedPartFields::from_fields(&PartFields { crc64: Some(0) }),
+    })
 }
 
 /// Returns the ETag of a multipart object.

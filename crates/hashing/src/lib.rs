@@ -19,7 +19,7 @@ mod sequence;
 pub use body::{BodyDigests, BodyHasher, HashOptions};
 pub use checksum::{
     ChecksumHasher, combine_checksums, combine_crc64s, combine_etags, compute_checksum,
-    get_digest_length,
+    derive_empty_part, get_digest_length,
 };
 pub use crc64::{Crc64, Crc64Shift};
 pub use sequence::Sha256Sequence;

@@ -36,7 +36,7 @@ pub use opening::get_disk_status;
 pub use retirement::RetirementError;
 pub use retirement::export::ExportIndexEntry;
 pub use retirement::old_set::RecordSource;
-pub use retirement::reset::ResetReport;
+pub use retirement::reset::{ResetReport, ResetRequest};
 pub use retirement::salvage::{
     SalvageEntry, SalvagePage, SalvageSource, SalvageSources, SalvageState,
 };

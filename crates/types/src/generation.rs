@@ -26,6 +26,14 @@ impl SetGeneration {
     /// The bits below the counter: 10 for the milliseconds, and the random ones.
     const FRACTION_BITS: u32 = 24;
     const RANDOM_BITS: u32 = 14;
+    /// Every counter of release 0.5.0 or later is at least this, and no earlier one comes near it.
+    const COUNTER_BASE: u64 = 1 << 34;
+
+    /// Returns whether a release before 0.5.0 has chosen this generation. Its reset also imported
+    /// keys from outdated survivors.
+    pub fn is_from_earlier_release(self) -> bool {
+        self.0 >> Self::FRACTION_BITS < Self::COUNTER_BASE
+    }
 
     /// Returns a generation above this one, with some bits of `random`.
     ///
@@ -33,7 +41,7 @@ impl SetGeneration {
     /// were replaced. The new generation then still outranks a disk of the forgotten one.
     pub fn generate_successor(self, now: Timestamp, random: u64) -> Self {
         let seconds = (now.0 / 1000).min(u32::MAX.into());
-        let counter = ((self.0 >> Self::FRACTION_BITS) + 1).max(seconds);
+        let counter = ((self.0 >> Self::FRACTION_BITS) + 1).max(Self::COUNTER_BASE + seconds);
         let milliseconds = (now.0 % 1000) << Self::RANDOM_BITS;
         let random = random >> (u64::BITS - Self::RANDOM_BITS);
         Self(counter << Self::FRACTION_BITS | milliseconds | random)
@@ -64,6 +72,12 @@ const TOTAL_RESET_ENTRY: SetId = SetId(u32::MAX - 1);
 const OVERLOOKED_SETS_ENTRY: SetId = SetId(u32::MAX - 2);
 /// This plus a set's number is the entry for [`Retirements::find_complete_generation`].
 const FIRST_COMPLETION_ENTRY: SetId = SetId(1 << 31);
+/// This plus a set's number is the entry for [`Retirements::expects_import`].
+const FIRST_IMPORT_ENTRY: SetId = SetId(3 << 30);
+
+fn get_import_entry(set: SetId) -> SetId {
+    SetId(FIRST_IMPORT_ENTRY.0 | set.0)
+}
 
 fn get_completion_entry(set: SetId) -> SetId {
     SetId(FIRST_COMPLETION_ENTRY.0 | set.0)
@@ -135,6 +149,17 @@ impl Retirements {
     pub fn is_complete(&self, set: SetId) -> bool {
         !self.is_pending(set)
             || self.find_complete_generation(set) == Some(self.get_generation(set))
+    }
+
+    /// Returns the entry that says that old disks have all records of the generation `predecessor`.
+    pub fn from_expected_import(set: SetId, predecessor: SetGeneration) -> Self {
+        Self::from_successor(get_import_entry(set), predecessor, true)
+    }
+
+    /// Returns whether a reset that has not finished had further old disks with the keys of `set`.
+    pub fn expects_import(&self, set: SetId) -> bool {
+        self.find_successor(get_import_entry(set))
+            .is_some_and(|entry| Some(entry.generation) >= self.find_complete_generation(set))
     }
 
     /// Returns the entries that make `generation` the pending successor of `set`.

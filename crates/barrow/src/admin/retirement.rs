@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use barrow_admin::retirement::{EraseRetired, ResetSet};
+use barrow_admin::retirement::EraseRetired;
+use barrow_maintenance::ResetRequest;
 use barrow_types::SetId;
 use clap::Args;
 
@@ -20,6 +21,9 @@ pub struct ResetArguments {
     /// Where an old disk of the set is mounted, on any node. A set keeps its keys only if 4 old disks remain, in place or here. Can be repeated
     #[arg(long = "from", value_name = "DIRECTORY")]
     directories: Vec<PathBuf>,
+    /// Start the set without its keys, although an interrupted reset with --from had the disks for them
+    #[arg(long, conflicts_with = "directories")]
+    abandon_import: bool,
     /// Confirm that the set's objects are lost until `salvage` restores or exports them from 8 old disks
     #[arg(long, required = true)]
     accept_data_loss: bool,
@@ -28,9 +32,10 @@ pub struct ResetArguments {
 }
 
 pub async fn reset_sets(arguments: ResetArguments) -> Result<()> {
-    let call = ResetSet {
+    let call = ResetRequest {
         sets: arguments.sets.into_iter().map(SetId).collect(),
         paths: convert_paths(&arguments.directories)?,
+        abandons_import: arguments.abandon_import,
     };
     let report = arguments.config.create_admin_client()?.call_newest_node(&call).await?;
     for (set, other) in

@@ -146,6 +146,32 @@ async fn databases_with_only_the_records_of_their_log_do_not_count() -> Result<(
 }
 
 #[tokio::test]
+async fn disk_whose_log_may_have_lost_a_change_does_not_count() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "master", "earlier").await?;
+    let client = &stop_survivors(cluster).await?;
+    client.put_object(BUCKET, "master", "later").await?;
+    cluster.kill_nodes(0..9).await?;
+    // The first disk has damage in its last frame, and the others in the length of their first one.
+    for (index, disk) in cluster.list_disks()[..3].iter().enumerate() {
+        let path = disk.path.join("registers.redb.log");
+        let mut log = fs::read(&path)?;
+        let last_offset = log.iter().rposition(|&byte| byte != 0).filter(|_| index == 0);
+        log[last_offset.map_or(1, |offset| offset - 1)] ^= 1;
+        fs::write(path, log)?;
+    }
+    // The third disk stays at its position, so its node opens it and zeroes the log.
+    let mut old_disks = replace_disks(cluster, 0..2, "old").await?;
+    old_disks.extend(replace_disks(cluster, 3..9, "old").await?);
+    cluster.start_nodes([2, 9, 10, 11]).await?;
+
+    check_refusal(cluster, &old_disks[..2], NO_RECORDS).await?;
+    reset_set_from(cluster, &old_disks[..3]).await?;
+    assert_eq!(client.get_object(BUCKET, "master").await?, "later");
+    Ok(())
+}
+
+#[tokio::test]
 async fn second_reset_keeps_a_deletion_that_the_first_knew() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     for key in ["deleted", "kept"] {

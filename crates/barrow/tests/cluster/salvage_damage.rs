@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use barrow_client::{Client, Content};
+use barrow_client::{Client, Content, Method, Request};
 use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
 use barrow_testkit::{Cluster, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId};
@@ -298,9 +298,15 @@ async fn empty_multipart_object_is_whole_after_a_reset() -> Result<()> {
     client.complete_upload(&upload, &[part]).await?;
     client.put_object(BUCKET, "lost", Content::new(1, 100 * KIB)).await?;
     cluster.wait_until_healthy().await?;
+    let request = &Request::for_object(Method::GET, BUCKET, "empty")
+        .with_query("attributes", "")
+        .with_header("x-amz-object-attributes", "ETag,Checksum,ObjectParts");
+    let attributes = client.send(request).await?.get_text();
+    assert!(attributes.contains("<PartsCount>1<"), "{attributes}");
     lose_set(cluster).await?;
     delete_lost(cluster, &save_list(cluster, 1).await?).await?;
     assert_eq!(client.get_object(BUCKET, "empty").await?, "");
+    assert_eq!(client.send(request).await?.get_text(), attributes);
     cluster.wait_until_healthy().await
 }
 

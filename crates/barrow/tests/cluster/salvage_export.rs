@@ -110,6 +110,28 @@ async fn new_cluster_gets_every_version_of_a_lost_one_with_its_attributes() -> R
 }
 
 #[tokio::test]
+async fn copy_of_an_empty_multipart_object_has_its_etag_checksum_and_part() -> Result<()> {
+    let (lost_cluster, client) = &start_cluster().await?;
+    let upload = client.create_upload(BUCKET, "empty").await?;
+    client.complete_upload(&upload, &[client.upload_part(&upload, 7, "").await?]).await?;
+    let read_attributes = async |client: &Client, bucket: &str, key: &str| {
+        let request = Request::for_object(Method::GET, bucket, key).with_query("attributes", "");
+        let request = request.with_header("x-amz-object-attributes", "ETag,Checksum,ObjectParts");
+        // The parts of a copy always list their checksums.
+        let text = client.send(&request).await?.get_text();
+        anyhow::Ok(text.split_once("<Size>0</Size>").context("no part is listed")?.0.to_owned())
+    };
+    let expected = read_attributes(client, BUCKET, "empty").await?;
+    let old_disks = &take_disks(lost_cluster).await?;
+
+    let (cluster, client) = &start_cluster().await?;
+    check_salvage(cluster, &old_disks[..4], "--export --yes", (0, "Versions exported: 1.")).await?;
+    let copy = &read_index(client).await?[0].object;
+    assert_eq!(read_attributes(client, EXPORT_BUCKET, copy).await?, expected);
+    Ok(())
+}
+
+#[tokio::test]
 async fn export_from_complete_records_corrects_one_from_outdated_disks() -> Result<()> {
     let (lost_cluster, client) = &start_cluster().await?;
     client.set_versioning(BUCKET, "Enabled").await?;

@@ -21,8 +21,9 @@ use super::batch::{Batch, RegisterDelta};
 use super::digests::{DigestTree, RegisterVersion};
 use super::failure::Failure;
 use super::format::{
-    CORRUPT_DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_PATH, MEMBER_TABLE, MemberState,
-    REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key, encode_key,
+    CORRUPT_DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_DAMAGE_PATH, LOG_PATH, MEMBER_TABLE,
+    MemberState, REGISTER_TABLE, RegisterKey, StoredIndexRow, StoredRegister, decode_key,
+    encode_key,
 };
 use super::log::{LogFrame, MemoryTable, RegisterMap};
 use super::scan::{IndexSnapshot, ScanStep};
@@ -30,7 +31,7 @@ use super::totals::{EntryClassifier, EntryCounter};
 use super::{check_register_formats, create_corruption_error, starts_file};
 use crate::bad_sectors::zero_bad_sectors;
 use crate::error::{is_out_of_space, is_read_only};
-use crate::files::{ignore_error, read_record_file};
+use crate::files::{create_name_file, ignore_error, read_record_file};
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 
@@ -56,6 +57,8 @@ pub(super) struct Database {
     is_voting: AtomicBool,
     /// Whether this opening votes in reads even without `is_voting`.
     pub allows_read_votes: AtomicBool,
+    /// Whether the log may have lost a change, and the disk has not caught up since.
+    pub has_log_damage: AtomicBool,
     /// Why the latest batch failed, if that has not ended this opening.
     pub batch_error: Mutex<Option<DiskError>>,
 }
@@ -123,8 +126,12 @@ impl Database {
     ) -> DiskResult<Self> {
         let open = |path| {
             let file = file_system.open_file(path, OpenMode::ReadWrite)?;
+            let record_loss = || match path {
+                LOG_PATH => record_log_damage(file_system),
+                _ => Ok(()),
+            };
             // This also fills the page cache. redb's check on opening would read a page per seek.
-            zero_bad_sectors(file_system, path, &*file).map(|()| file)
+            zero_bad_sectors(file_system, path, &*file, record_loss).map(|()| file)
         };
         let file = CheckedFile::new(open(DATABASE_PATH)?, Some(open(LOG_PATH)?));
         if is_frozen {
@@ -136,6 +143,11 @@ impl Database {
         })?;
         let (starts_names, starts) = starts_file::read_starts(file_system)?;
         let database = Self::recover_state(file, &log, &starts, classifier)?;
+        if database.has_log_damage.load(Ordering::Acquire) {
+            record_log_damage(file_system)?;
+        } else if has_file(file_system, LOG_DAMAGE_PATH)? {
+            database.has_log_damage.store(true, Ordering::Release);
+        }
         let frames_end = database.log_offset.swap(log.len() as u64, Ordering::AcqRel);
         if database.file.is_frozen() {
             mark_rare_branch!("a register database is frozen");
@@ -171,6 +183,7 @@ impl Database {
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),
             allows_read_votes: AtomicBool::new(false),
+            has_log_damage: LogFrame::has_undecoded_bytes(log, frames_end).into(),
             batch_error: Mutex::default(),
         };
         database.run_transaction(|| {
@@ -497,6 +510,20 @@ impl Drop for Database {
     fn drop(&mut self) {
         self.file.refuse_operations();
     }
+}
+
+/// Must precede the zeros that remove the evidence. A full disk opens without it, because its own
+/// appends are interrupted.
+fn record_log_damage(file_system: &dyn FileSystem) -> io::Result<()> {
+    mark_rare_branch!("a register log is torn or damaged");
+    match create_name_file(file_system, LOG_DAMAGE_PATH) {
+        Err(error) if is_out_of_space(&error) => Ok(()),
+        result => result.and_then(|()| file_system.sync_directory("")),
+    }
+}
+
+pub(super) fn has_file(file_system: &dyn FileSystem, path: &str) -> io::Result<bool> {
+    Ok(ignore_error(ErrorKind::NotFound, file_system.get_file_size(path))?.is_some())
 }
 
 fn update_index(

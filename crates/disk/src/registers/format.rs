@@ -8,6 +8,8 @@ use redb::TableDefinition;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const LOG_PATH: &str = "registers.redb.log";
+/// An empty file that exists from an opening that has found the log damaged until the next catch-up.
+pub(crate) const LOG_DAMAGE_PATH: &str = "registers.redb.log.damaged";
 /// The latest database that was found corrupt. Nothing reads it.
 pub(super) const CORRUPT_DATABASE_PATH: &str = "registers.redb.corrupt";
 

@@ -4,6 +4,9 @@
 //! log, and a checkpoint moves many registers into redb at once. The log is then zeroed. A crash
 //! in between is harmless, since replay only moves a register forward. A corrupt frame ends the
 //! replay. If a later frame shows that it was not merely torn, the database becomes blank.
+//!
+//! Otherwise nothing tells an interrupted append from a damaged frame that was acknowledged. The disk
+//! then catches up as after a rollback, and until then no reset relies on its records.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +52,11 @@ impl LogFrame {
         };
         let frames: Result<_, _> = std::iter::from_fn(take_body).map(Self::from_bytes).collect();
         Ok((frames?, offset as u64))
+    }
+
+    /// Returns whether `log` has anything but zeros after the frames that end at `offset`.
+    pub fn has_undecoded_bytes(log: &[u8], offset: u64) -> bool {
+        log[offset as usize..].iter().any(|&byte| byte != 0)
     }
 
     /// Decodes the frames that follow the torn or corrupt one at `offset`. It relies on that frame's

@@ -34,6 +34,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
+use crate::files::remove_if_present;
 use crate::format::DATABASE_PATH;
 use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
@@ -41,7 +42,7 @@ pub(crate) use compatibility::check_register_formats;
 use database::Database;
 pub use digests::{DigestGroup, Digests, RegisterVersion};
 pub use format::IndexRow;
-pub(crate) use format::LOG_PATH;
+pub(crate) use format::{LOG_DAMAGE_PATH, LOG_PATH};
 pub use growth::DeletionPredicate;
 use growth::{GrowthLimit, MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
 pub(crate) use read_only::{ReadOnlyRegisters, has_member_registers};
@@ -159,7 +160,13 @@ impl Registers {
     /// Ends a catch-up that began after the latest [`reopen_if_failed`](Self::reopen_if_failed).
     pub async fn start_voting(&self) -> DiskResult<()> {
         self.clear_blank_marker().await?;
-        self.get_database().start_voting();
+        let database = self.get_database();
+        if database.has_log_damage.load(Ordering::Acquire) {
+            let remove = |it: &dyn FileSystem| Ok(remove_if_present(it, LOG_DAMAGE_PATH)?);
+            // If the file stays, as on a read-only disk, that only keeps a reset from counting the disk.
+            _ = self.0.io.run_job(IoClass::Metadata, remove).await;
+        }
+        database.start_voting();
         Ok(())
     }
 

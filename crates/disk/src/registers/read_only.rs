@@ -8,8 +8,8 @@ use barrow_types::RegisterId;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::database::Database;
-use super::{IndexRow, LOG_PATH, ScanStep};
+use super::database::{Database, has_file};
+use super::{IndexRow, LOG_DAMAGE_PATH, LOG_PATH, ScanStep};
 use crate::disk::opening::ORPHAN_SUFFIX;
 use crate::format::DATABASE_PATH;
 use crate::{DiskError, DiskResult, FileSystem, ReadOnlyDisk};
@@ -60,9 +60,11 @@ impl ReadOnlyRegisters {
     /// its label. A blank database that has copied nothing counts as missing.
     fn open_database(&self, file_system: &dyn FileSystem) -> DiskResult<Database> {
         let open = |suffix| {
-            let [database, log] =
-                [DATABASE_PATH, LOG_PATH].map(|it| format!("{}{it}{suffix}", self.prefix));
-            Database::open_read_only(file_system, &database, &log, |_| None)
+            let [database, log, log_damage] = [DATABASE_PATH, LOG_PATH, LOG_DAMAGE_PATH]
+                .map(|it| format!("{}{it}{suffix}", self.prefix));
+            let database = Database::open_read_only(file_system, &database, &log, |_| None)?;
+            database.has_log_damage.fetch_or(has_file(file_system, &log_damage)?, Relaxed);
+            Ok(database)
         };
         let note_row = |has_rows: &mut bool, _| {
             *has_rows = true;
@@ -102,11 +104,14 @@ impl ReadOnlyDisk {
         .await
     }
 
-    /// Returns `None` if the disk lost its registers, and has not finished a catch-up since.
+    /// Returns `None` if the disk may have lost registers, and has not finished a catch-up since.
     pub async fn read_starts(&self) -> DiskResult<Option<StartVector>> {
         self.access_registers(move |registers, file_system| {
-            let state = registers.access_database(file_system, |it| Ok(it.get_member_state()))?;
-            Ok((!state.is_blank).then_some(state.starts))
+            registers.access_database(file_system, |database| {
+                let state = database.get_member_state();
+                let is_complete = !state.is_blank && !database.has_log_damage.load(Relaxed);
+                Ok(is_complete.then_some(state.starts))
+            })
         })
         .await
     }

@@ -15,6 +15,7 @@ use barrow_gateway::{
     BodyRequest, BodySource, CompleteRequest, Gateway, ListedPart, OutageDeadlines, PutRequest,
     UploadChecksum, WriteError,
 };
+use barrow_hashing::derive_empty_part;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     AttributeChange, BucketSettings, ETagPattern, Version, WriteConditions,
@@ -112,10 +113,8 @@ impl<'a> Export<'a> {
         is_requested: bool,
         step: Option<&mut Step<'_>>,
     ) -> Result<Progress, StoreError> {
-        // An empty multipart object is copied with a PutObject, which gives it another ETag.
         let copy = self.read_object(&self.object_key).await?;
-        let copy = copy
-            .filter(|(copy, _)| copy.etag == self.object.etag || copy.size + self.object.size == 0);
+        let copy = copy.filter(|(copy, _)| copy.etag == self.object.etag);
         // The condition keeps an export from hiding another object behind its copy.
         let conditions = match &copy {
             Some((copy, _)) => WriteConditions {
@@ -165,11 +164,16 @@ impl<'a> Export<'a> {
                     .await?
             }
             (None, ObjectData::Inline(content)) if !has_copy => {
-                let checksum =
-                    self.object.checksum.clone().filter(|_| self.object.etag.part_count.is_none());
-                let body =
-                    DecodedBody::from_content(content.clone(), checksum.map(|(_, value)| value));
-                self.put_copy(body, &conditions, admission).await?
+                if let Some(part) = derive_empty_part(self.object) {
+                    let id = self.open_upload().await?;
+                    let body = DecodedBody::from_content(Bytes::new(), part.checksum.clone());
+                    self.upload_part(id, &part, body, admission).await?;
+                    self.complete_upload(id, &[part], conditions).await?
+                } else {
+                    let checksum = self.object.checksum.clone().map(|(_, value)| value);
+                    let body = DecodedBody::from_content(content.clone(), checksum);
+                    self.put_copy(body, &conditions, admission).await?
+                }
             }
             (None, _) => {}
         }
@@ -290,23 +294,38 @@ impl<'a> Export<'a> {
         let mut missing = files.parts.clone();
         missing.retain(|part| stored.get(&part.number) != Some(&part.md5));
         let upload_part = |part: PartInfo| async move {
-            let request = PartRequest { number: part.number, signing_time: SigningTime::Unknown };
-            let store_body = |body| async move {
-                let mut source = ExportSource(body);
-                let upload =
-                    gateway.upload_part(key, id, request, None, source.create_request(admission));
-                upload.await.map(drop).map_err(convert_error)
-            };
-            files.copy_body(&part, store_body).await
+            files.copy_body(&part, |body| self.upload_part(id, &part, body, admission)).await
         };
         let skipped = copy_parts_until(missing, deadline, upload_part).await?;
         if !skipped.is_empty() {
             return Ok(Some(skipped.iter().map(|part| part.size).sum()));
         }
-        let parts = files.parts.iter().map(ListedPart::from).collect();
-        let request =
-            CompleteRequest { conditions, ..CompleteRequest::new(key.clone(), id, parts) };
-        gateway.complete_upload(request).await.map(|_| None)
+        self.complete_upload(id, &files.parts, conditions).await.map(|()| None)
+    }
+
+    async fn upload_part(
+        &self,
+        id: UploadId,
+        part: &PartInfo,
+        body: DecodedBody,
+        admission: &Admission,
+    ) -> Result<(), StoreError> {
+        let request = PartRequest { number: part.number, signing_time: SigningTime::Unknown };
+        let mut source = ExportSource(body);
+        let body = source.create_request(admission);
+        let upload = self.gateway.upload_part(&self.object_key, id, request, None, body);
+        upload.await.map(drop).map_err(convert_error)
+    }
+
+    async fn complete_upload(
+        &self,
+        id: UploadId,
+        parts: &[PartInfo],
+        conditions: WriteConditions,
+    ) -> Result<(), StoreError> {
+        let parts = parts.iter().map(ListedPart::from).collect();
+        let request = CompleteRequest::new(self.object_key.clone(), id, parts);
+        self.gateway.complete_upload(CompleteRequest { conditions, ..request }).await.map(drop)
     }
 
     /// Returns the multipart upload that an earlier call has left, or else a new one.

@@ -80,6 +80,12 @@ pub enum RetirementError {
         failures.join("; ")
     )]
     SurvivorsUnreadable { set: u32, failures: Vec<String> },
+    #[error(
+        "set {set} does not serve yet, because an interrupted reset had old disks with its keys; reset \
+         it again with that --from. If those disks are gone, reset it with --abandon-import, and it \
+         starts without its keys"
+    )]
+    ImportUnfinished { set: u32 },
     #[error("another reset of set {set} is running, or a node has restarted; repeat the command")]
     LockLost { set: u32 },
     #[error(

@@ -28,6 +28,17 @@ use crate::administration::Administration;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ResetRequest {
+    /// Release 0.4.0 lacks this name, and so refuses the call instead of trusting too few survivors.
+    pub sets: BTreeSet<SetId>,
+    /// The directories in which further old disks are mounted.
+    pub paths: Vec<String>,
+    /// Whether `sets` may start without the keys that the old disks of an interrupted reset have.
+    #[serde(default)]
+    pub abandons_import: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ResetReport {
     /// The sets that serve again.
     pub activated_sets: Vec<SetId>,
@@ -49,13 +60,9 @@ pub struct ResetReport {
 
 impl Administration {
     /// Retires sets that have lost the state of 5 or more disks, or continues their unfinished reset.
-    /// All their 12 disks must be open, so that no survivor is overlooked. `paths` are directories in
-    /// which further old disks are mounted.
-    pub async fn reset_sets(
-        &self,
-        ids: &BTreeSet<SetId>,
-        paths: &[String],
-    ) -> Result<ResetReport, RetirementError> {
+    /// All their 12 disks must be open, so that no survivor is overlooked.
+    pub async fn reset_sets(&self, request: &ResetRequest) -> Result<ResetReport, RetirementError> {
+        let ResetRequest { sets: ids, paths, .. } = request;
         self.announce_retirements(&Retirements::default()).await;
         _ = self.cluster.refresh_map().await;
         let mut mounted = self.search_paths(paths, FindOldDisks).await?.disks;
@@ -83,13 +90,14 @@ impl Administration {
         if let Some(other) = other_lost_sets.first().filter(|_| !paths.is_empty()) {
             return Err(RetirementError::OtherSetLost { set: other.0 });
         }
+        let mut imports = Retirements::default();
         for (plan, set) in &plans {
             if matches!(plan, ResetPlan::Retire { .. }) {
                 check_space(set).await?;
             }
             // The operator may have mistaken a disk of another set for one of this set.
             if named_sets.contains(&set.id) || !named_sets.is_subset(ids) {
-                self.check_mounted_disks(set, &mounted).await?;
+                imports.merge_retirements(&self.check_mounted_disks(set, &mounted).await?);
             }
         }
 
@@ -98,29 +106,36 @@ impl Administration {
             Err(RetirementError::UpgradeUnfinished(UpgradeError::TooFewDisks { .. })) => {}
             result => result?,
         }
+        // The nodes of the successors learn this before their disks are retired.
+        self.cluster.adopt_retirements(&imports);
+        for (_, set) in plans.iter().filter(|(_, set)| imports.expects_import(set.id)) {
+            self.require_announcement(set).await?;
+        }
         let highest_mounted = mounted.iter().map(|disk| disk.generation).max().unwrap_or_default();
         for (plan, set) in plans {
             self.retire_disks(&set, attempt, plan, highest_mounted).await?;
         }
-        self.finish_resets(ids, &mounted).await.map_err(|error| match error {
+        self.finish_resets(request, &mounted).await.map_err(|error| match error {
             RetirementError::Store(source) => RetirementError::Unfinished(source),
             error => error,
         })
     }
 
     /// Fails if `set` would start without its keys, although the operator has supplied disks for it.
+    /// Returns the entry that keeps a later reset from doing so.
     async fn check_mounted_disks(
         &self,
         set: &SetClient,
         mounted: &[OldDisk],
-    ) -> Result<(), RetirementError> {
+    ) -> Result<Retirements, RetirementError> {
         let retirements = self.cluster.get_retirements();
         if retirements.is_pending(set.id) && retirements.is_complete(set.id) {
-            return Ok(());
+            return Ok(Retirements::default());
         }
         let predecessor = self.find_predecessor(set, mounted).await?;
         if predecessor.has_all_records() {
-            return Ok(());
+            let generation = predecessor.disks.members[0].disk.generation;
+            return Ok(Retirements::from_expected_import(set.id, generation));
         }
         Err(RetirementError::TooFewDatabases {
             set: set.id.0,
@@ -157,9 +172,10 @@ impl Administration {
     /// Fills and activates all pending successors, unless a set outside `ids` needs its own reset.
     async fn finish_resets(
         &self,
-        ids: &BTreeSet<SetId>,
+        request: &ResetRequest,
         mounted: &[OldDisk],
     ) -> Result<ResetReport, RetirementError> {
+        let ids = &request.sets;
         loop {
             let (retirements, sets) =
                 (self.cluster.get_retirements(), self.list_latest_generations());
@@ -167,7 +183,9 @@ impl Administration {
             pending_sets.retain(|set| retirements.is_pending(set.id));
             let mut awaited_sets = self.list_other_lost_sets(ids).await?;
             for set in &pending_sets {
-                if !ids.contains(&set.id) && self.needs_own_reset(set).await? {
+                if set.generation.is_from_earlier_release()
+                    || (!ids.contains(&set.id) && self.needs_own_reset(set).await?)
+                {
                     awaited_sets.push(set.id);
                 }
             }
@@ -180,7 +198,7 @@ impl Administration {
                 wait_for_write_quorum(set).await?;
                 let predecessor = match retirements.is_complete(set.id) {
                     true => None,
-                    false => self.open_predecessor(set, mounted, &mut report).await?,
+                    false => self.open_predecessor(set, request, mounted, &mut report).await?,
                 };
                 successors.push(PendingSet { set: set.clone(), predecessor });
             }
@@ -203,6 +221,7 @@ impl Administration {
     async fn open_predecessor(
         &self,
         set: &SetClient,
+        request: &ResetRequest,
         mounted: &[OldDisk],
         report: &mut ResetReport,
     ) -> Result<Option<Predecessor<'_>>, RetirementError> {
@@ -211,6 +230,11 @@ impl Administration {
         report.skipped_records.extend(predecessor.disks.describe_skipped_records());
         if predecessor.check_records()? {
             return Ok(Some(predecessor));
+        }
+        self.require_announcement(set).await?;
+        let is_abandoned = request.abandons_import && request.sets.contains(&set.id);
+        if self.cluster.get_retirements().expects_import(set.id) && !is_abandoned {
+            return Err(RetirementError::ImportUnfinished { set: set.id.0 });
         }
         report.empty_sets.push(set.id);
         Ok(None)

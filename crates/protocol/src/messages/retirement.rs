@@ -69,12 +69,13 @@ impl ResetPlan {
         let mut retirements = Retirements::default();
         states.iter().for_each(|state| _ = retirements.merge_retirements(&state.retirements));
         let generation = retirements.get_generation(set);
+        let retire = Self::Retire { highest_generation: retirements.get_highest_generation() };
         match states.iter().filter(|state| state.member_generation == Some(generation)).count() {
-            ..READ_QUORUM => {
-                Self::Retire { highest_generation: retirements.get_highest_generation() }
-            }
-            _ if retirements.is_pending(set) => Self::Resume(generation),
-            formatted_count => Self::NotLost { formatted_count },
+            ..READ_QUORUM => retire,
+            formatted_count if !retirements.is_pending(set) => Self::NotLost { formatted_count },
+            // It may have outdated keys, and no reset can activate it any more.
+            _ if generation.is_from_earlier_release() => retire,
+            _ => Self::Resume(generation),
         }
     }
 }

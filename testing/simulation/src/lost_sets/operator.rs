@@ -7,7 +7,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use barrow_admission::Admission;
 use barrow_config::EXPORT_BUCKET;
-use barrow_maintenance::{Administration, RetirementError, SalvageEntry, SalvageState};
+use barrow_maintenance::{
+    Administration, ResetRequest, RetirementError, SalvageEntry, SalvageState,
+};
 use barrow_protocol::records::{REVOCATIONS_REGISTER, RevocationRecord};
 use barrow_types::{NodeId, SET_SIZE, SetGeneration, SetId};
 use parking_lot::Mutex;
@@ -69,6 +71,10 @@ fn choose_newest_node(world: &World) -> NodeId {
     newest_set.get_node(world.random.generate_in(..SET_SIZE))
 }
 
+pub fn create_reset_request(set: SetId) -> ResetRequest {
+    ResetRequest { sets: [set].into(), ..ResetRequest::default() }
+}
+
 /// Checks that a reset of `sets` refuses for lack of the cluster records, and retires no drive.
 pub async fn check_refusal(world: &World, sets: &[SetId]) -> Result<()> {
     let list_retired_paths = || {
@@ -78,8 +84,8 @@ pub async fn check_refusal(world: &World, sets: &[SetId]) -> Result<()> {
     };
     let paths = list_retired_paths();
     wait_until("the reset refuses", async || {
-        let ids = BTreeSet::from([world.random.choose_item(sets)]);
-        let reset = async move |node: Arc<Administration>| node.reset_sets(&ids, &[]).await;
+        let request = create_reset_request(world.random.choose_item(sets));
+        let reset = async move |node: Arc<Administration>| node.reset_sets(&request).await;
         let Err(error) = call_node(world, choose_newest_node(world), reset).await else {
             bail!("a reset has succeeded without the cluster records");
         };
@@ -142,7 +148,7 @@ async fn run_reset(
     paths: Vec<String>,
     first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
-    let result = node.reset_sets(&ids, &paths).await;
+    let result = node.reset_sets(&ResetRequest { sets: ids, paths, abandons_import: false }).await;
     first_omitted_keys.lock().extend(result.iter().flat_map(|it| it.first_omitted_keys.clone()));
     match result {
         Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),
@@ -181,7 +187,7 @@ pub async fn salvage_drives(world: &World, drives: &[MountedDrive], exports: boo
     .await
 }
 
-async fn run_salvage(
+pub async fn run_salvage(
     node: &Administration,
     paths: &[String],
     prefix: &str,

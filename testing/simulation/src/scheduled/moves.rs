@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::{ONE_SET, drop_calls, run_test};
 use crate::checks::convergence::check_convergence;
+use crate::lost_sets::operator::create_reset_request;
 use crate::operations::upload::resumption::abandon_upload;
 use crate::operations::upload::{list_parts, upload_master};
 use crate::wait::wait_until;
@@ -175,7 +176,10 @@ fn reset_of_the_deciding_set_keeps_the_moves() -> Result<()> {
         world.nodes.iter().for_each(|&node| world.restart_node(node));
         wait_until("the set is reset", async || {
             let administration = world.get_endpoint(world.nodes[0]).node.administration.clone();
-            Ok(administration.reset_sets(&[world.sets[0].id].into(), &[]).await.map_err(Into::into))
+            Ok(administration
+                .reset_sets(&create_reset_request(world.sets[0].id))
+                .await
+                .map_err(Into::into))
         })
         .await?;
         destroy_drives(4);

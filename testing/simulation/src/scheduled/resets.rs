@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use barrow_config::EXPORT_BUCKET;
 use barrow_consensus::Request;
-use barrow_maintenance::{ResetReport, RetirementError};
+use barrow_gateway::ListRequest;
+use barrow_maintenance::{ResetReport, ResetRequest, RetirementError};
 use barrow_protocol::envelope::{DiskCall, NodeCall};
 use barrow_protocol::messages::{ExchangeRetirements, FindOldDisks, Propose, RetireDisk};
 use barrow_protocol::records::{DeleteRequest, ExpansionRecord, KeyRecord, decode_record};
@@ -17,7 +19,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{DAY_MS, ONE_SET, drop_calls, run_test};
-use crate::lost_sets::operator::{MountedDrive, mount_drives};
+use crate::lost_sets::operator::{MountedDrive, create_reset_request, mount_drives, run_salvage};
 use crate::operations::membership::expand_cluster;
 use crate::operations::upload::upload_master;
 use crate::workload::Workload;
@@ -63,10 +65,19 @@ async fn reset_first_set_from(
     mounted: &[MountedDrive],
 ) -> Result<ResetReport> {
     let administration = world.get_endpoint(node).node.administration.clone();
-    let report =
-        administration.reset_sets(&[SetId(0)].into(), &mount_drives(world, mounted)).await?;
+    let paths = mount_drives(world, mounted);
+    let report = administration
+        .reset_sets(&ResetRequest { paths, ..create_reset_request(SetId(0)) })
+        .await?;
     ensure!(report.activated_sets == [SetId(0)], "set 0 is not active: {report:?}");
     Ok(report)
+}
+
+async fn abandon_first_import(world: &World, node: NodeId) -> Result<()> {
+    let request = &ResetRequest { abandons_import: true, ..create_reset_request(SetId(0)) };
+    let report = world.get_endpoint(node).node.administration.reset_sets(request).await?;
+    ensure!(report.empty_sets == [SetId(0)], "set 0 has not started empty: {report:?}");
+    Ok(())
 }
 
 async fn replace_and_reset_first_set(world: &World) -> Result<()> {
@@ -153,6 +164,55 @@ fn successor_that_is_lost_before_it_is_complete_is_no_predecessor() -> Result<()
     Ok(())
 }
 
+#[test]
+fn no_reset_starts_a_set_without_the_keys_of_an_interrupted_one() -> Result<()> {
+    for next_set in [SetId(0), SetId(1)] {
+        run_test(1, &[(12, 1); 2], async |workload| {
+            let world = workload.world;
+            workload.put_version(false).await?;
+            expand_cluster(world, Duration::ZERO).await;
+            let old_drives = &copy_first_drives(world).await;
+            replace_first_set(world).await;
+            let [node, other_node] = [0, 1].map(|member| world.sets[1].get_node(member));
+            interrupt_reset_after_retirement(world, node, old_drives).await?;
+            if next_set == SetId(1) {
+                for member in 7..SET_SIZE {
+                    world.sets[1].drives[member].lose_state(Snapshot::new_empty());
+                    world.restart_node(world.sets[1].get_node(member));
+                }
+            }
+            sleep(SETTLING_TIME).await;
+
+            let administration = world.get_endpoint(other_node).node.administration.clone();
+            let result = administration.reset_sets(&create_reset_request(next_set)).await;
+            let is_refused = matches!(result, Err(RetirementError::ImportUnfinished { set: 0 }));
+            ensure!(is_refused, "the reset of {next_set:?} has returned {result:?}");
+            let paths = mount_drives(world, old_drives);
+            let request = &ResetRequest { paths, ..create_reset_request(SetId(0)) };
+            administration.reset_sets(request).await?;
+            let (_, record) = administration.gateway.locate_key(&workload.keys[0].name).await?;
+            ensure!(record.has_versions(), "the key is absent after the reset");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+async fn interrupt_reset_after_retirement(
+    world: &World,
+    node: NodeId,
+    mounted: &[MountedDrive],
+) -> Result<()> {
+    let has_retired_disks = AtomicBool::new(false);
+    drop_calls(world, move |_, call| {
+        has_retired_disks.fetch_or(call.method == RetireDisk::METHOD, Relaxed)
+            && call.method == FindOldDisks::METHOD
+    });
+    ensure!(reset_first_set_from(world, node, mounted).await.is_err(), "the reset has finished");
+    world.network.rules.clear_rules();
+    Ok(())
+}
+
 /// What a client does while a reset is paused.
 #[derive(Clone, Copy, Debug)]
 enum LaterChange {
@@ -200,7 +260,7 @@ async fn check_paused_reset(
         is_lost.then_some(Disruptions { request: Disruption::Loss, ..Default::default() })
     });
 
-    reset_first_set(world, other_node).await?;
+    abandon_first_import(world, other_node).await?;
     let gateway = world.get_endpoint(other_node).node.gateway.clone();
     match change {
         LaterChange::DeleteKey => {
@@ -235,7 +295,7 @@ fn paused_reset_reports_that_another_has_ended_its_import() -> Result<()> {
         let (rule, pause) = drop_imports(workload, paused_node, KeyRecord::has_versions);
         let mut paused_reset = pin!(reset_first_set_from(world, paused_node, old_drives));
         pause.run_until_cancelled(&mut paused_reset).await;
-        reset_first_set(world, world.sets[1].get_node(1)).await?;
+        abandon_first_import(world, world.sets[1].get_node(1)).await?;
         world.network.rules.remove_rule(rule);
         let report = paused_reset.await?;
         ensure!(report.preempted_sets == [SetId(0)], "the paused reset has returned {report:?}");
@@ -298,13 +358,7 @@ async fn retire_with_unreadable_file(
     workload.put_version(false).await?;
     sleep(SETTLING_TIME).await;
     replace_first_drives(world, SET_SIZE - survivor_count).await;
-    let has_retired_disks = AtomicBool::new(false);
-    drop_calls(world, move |_, call| {
-        has_retired_disks.fetch_or(call.method == RetireDisk::METHOD, Relaxed)
-            && call.method == FindOldDisks::METHOD
-    });
-    ensure!(reset_first_set(world, NodeId(0)).await.is_err(), "the reset has finished");
-    world.network.rules.clear_rules();
+    interrupt_reset_after_retirement(world, NodeId(0), &[]).await?;
     let mut paths = survivor.list_files().into_keys();
     let path = paths.find(|path| path.starts_with("retired/") && path.ends_with(file_name));
     let path = path.with_context(|| format!("the survivor has no retired {file_name}"))?;
@@ -469,5 +523,52 @@ fn reset_through_a_node_with_a_wrong_clock_outranks_the_forgotten_generation() -
             ensure!(get_generation() > forgotten, "a lower generation with offset_ms={offset_ms}");
         }
         Ok(())
+    })
+}
+
+#[test]
+fn drives_of_a_forgotten_higher_generation_are_only_exported() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let get_node = || world.get_endpoint(NodeId(0)).node.administration.clone();
+        let get_generation = || get_node().cluster.get_retirements().get_generation(SetId(0));
+        let first_drives = &copy_first_drives(world).await;
+        replace_and_reset_first_set(world).await?;
+        workload.put_version(false).await?;
+        let (forgotten, forgotten_drives) = (get_generation(), &copy_first_drives(world).await);
+        world.nodes.iter().for_each(|&node| world.set_wrong_clock(node, -DAY_MS));
+        replace_first_machines(world, SET_SIZE).await;
+        reset_first_set_from(world, NodeId(0), first_drives).await?;
+        let generation = get_generation();
+        ensure!(generation < forgotten, "the set-up has not produced a lower generation");
+
+        let (paths, endpoint) =
+            (mount_drives(world, forgotten_drives), world.get_endpoint(NodeId(0)));
+        run_salvage(&get_node(), &paths, &key.bucket, true, endpoint.admission.get_admission())
+            .await?;
+        let request =
+            &ListRequest { bucket: EXPORT_BUCKET.into(), limit: 10, ..Default::default() };
+        let copies = get_node().gateway.list_objects(request).await?.entries;
+        ensure!(copies.len() == 2, "the export bucket lacks the copy or its index entry");
+        ensure!(get_generation() == generation, "the salvage has retired the set");
+        let (_, record) = get_node().gateway.locate_key(key).await?;
+        ensure!(!record.has_versions(), "the salvage has changed the key");
+        Ok(())
+    })
+}
+
+/// It would look replaced if its peers knew of a start that it could not store.
+#[test]
+fn drive_that_has_restarted_read_only_counts() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        workload.put_version(false).await?;
+        sleep(SETTLING_TIME).await;
+        world.sets[0].drives[0].change_faults(|it| it.is_read_only = true);
+        world.restart_node(world.sets[0].get_node(0));
+        let old_drives = &copy_first_drives(world).await;
+        world.sets[0].drives[0].change_faults(|it| it.is_read_only = false);
+        replace_first_set(world).await;
+        check_reset_imports_key(workload, &old_drives[..4]).await
     })
 }

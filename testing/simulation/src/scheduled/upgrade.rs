@@ -8,6 +8,7 @@ use barrow_types::{NodeId, SetId};
 use tokio::time::{sleep, timeout};
 
 use super::{ONE_SET, drop_calls, run_test, run_test_with_parameters};
+use crate::lost_sets::operator::create_reset_request;
 use crate::operations::membership::{check_membership, upgrade_nodes};
 use crate::wait::wait_until;
 use crate::world::{Parameters, Snapshot, World};
@@ -76,7 +77,7 @@ fn refused_reset_does_not_end_the_upgrade() -> Result<()> {
     interrupt_upgrade(11, async |world, upgraded_nodes, old_nodes| {
         world.kill_node(old_nodes[0]);
         let administration = world.get_endpoint(upgraded_nodes[0]).node.administration.clone();
-        assert!(administration.reset_sets(&[SetId(17)].into(), &[]).await.is_err());
+        assert!(administration.reset_sets(&create_reset_request(SetId(17))).await.is_err());
     })
 }
 

@@ -8,13 +8,14 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use barrow_client::{Client, Method, Request};
 use barrow_config::EXPORT_BUCKET;
-use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 
 use super::release::{get_release_binary, start_release};
 use super::{generate_body, get_archive_directory, load_archive, run_tar};
 use crate::expansion::{configure_one_set, list_keys, upload_master_to_set};
-use crate::lost_objects::try_reset;
+use crate::lost_objects::{reset_set_from, try_reset};
 use crate::repair::wait_for_status;
+use crate::reset_sources::{replace_other_disks, stop_survivors};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::{check_salvage, list_versions, replace_disks};
 use crate::salvage_export::read_index;
@@ -25,6 +26,8 @@ const SUSPENDED_KEYS: &str = "0.4.0-suspended-keys";
 const TRUSTED_KEY_ID: &str = "BRRWF2EFD548AEB48715";
 const CONTESTED_KEY: &str = "0.4.0-contested-key";
 const OVERLOOKED_SET: &str = "0.4.0-overlooked-set";
+const OUTDATED_IMPORT: &str = "0.4.0-outdated-import";
+const IMPORTED_KEY_COUNT: usize = 200;
 
 fn get_archive_path(name: &str) -> PathBuf {
     get_archive_directory().join(format!("resets/{name}.tar.gz"))
@@ -34,12 +37,13 @@ fn get_master_body() -> String {
     generate_body(100_000)
 }
 
-async fn write_archive(cluster: &Cluster, name: &str) -> Result<()> {
+async fn write_archive(cluster: &Cluster, name: &str, further_paths: &[&str]) -> Result<()> {
     let path = &get_archive_path(name);
     ensure!(!path.exists(), "{path:?} exists");
     cluster.kill_nodes(cluster.list_running_nodes()).await?;
     let disks = cluster.list_disks().into_iter().map(|disk| disk.id.clone());
-    run_tar(cluster, "-czf", path, &Vec::from_iter(disks.chain(["cluster.toml".into()])))
+    let files = further_paths.iter().chain(&["cluster.toml"]).map(|path| path.to_string());
+    run_tar(cluster, "-czf", path, &Vec::from_iter(disks.chain(files)))
 }
 
 #[tokio::test]
@@ -56,7 +60,55 @@ async fn store_cluster_with_suspended_keys() -> Result<()> {
         status["sets"][0]["live_disk_count"] == 12
     })
     .await?;
-    write_archive(cluster, SUSPENDED_KEYS).await
+    write_archive(cluster, SUSPENDED_KEYS, &[]).await
+}
+
+/// The nodes crash while the reset imports from 3 outdated survivors. One current old disk remains.
+#[tokio::test]
+#[ignore = "writes an archive"]
+async fn store_cluster_with_outdated_import() -> Result<()> {
+    let (cluster, client) = &start_release(1).await?;
+    let put_objects = async |client: &Client, body: &'static str| {
+        for index in 0..IMPORTED_KEY_COUNT {
+            client.put_object(BUCKET, &index.to_string(), body).await?;
+        }
+        anyhow::Ok(())
+    };
+    put_objects(client, "earlier").await?;
+    put_objects(&stop_survivors(cluster).await?, "later").await?;
+    replace_other_disks(cluster).await?;
+    for disk in cluster.list_disks() {
+        cluster.set_fault(&disk.id, "--latency 100ms").await?;
+    }
+    let reset =
+        wait_until("the set is reset", || async { Ok(try_reset(cluster, "0", &[]).await?.0 == 0) });
+    let import = wait_until("9 disks have an imported key", || async {
+        let has_key = |disk: &Disk| {
+            let log = fs::read(disk.path.join("registers.redb.log")).unwrap_or_default();
+            String::from_utf8_lossy(&log).contains("earlier")
+        };
+        Ok(cluster.list_disks().into_iter().take(9).all(has_key))
+    });
+    tokio::select! {
+        result = reset => anyhow::bail!("the reset has ended with {result:?}"),
+        result = import => result?,
+    }
+    write_archive(cluster, OUTDATED_IMPORT, &["node0/disk0.old"]).await
+}
+
+#[tokio::test]
+async fn reset_discards_the_keys_that_release_0_4_0_has_begun_to_import() -> Result<()> {
+    let cluster = &configure_cluster().start().await?;
+    load_archive(cluster, &get_archive_path(OUTDATED_IMPORT)).await?;
+    cluster.start_nodes(0..12).await?;
+    let disk = cluster.list_disks()[0];
+    let old_disk = Disk { path: disk.path.with_extension("old"), ..disk.clone() };
+    reset_set_from(cluster, &[old_disk]).await?;
+    let client = cluster.create_client();
+    for index in 0..IMPORTED_KEY_COUNT {
+        assert_eq!(client.get_object(BUCKET, &index.to_string()).await?, "later", "{index}");
+    }
+    Ok(())
 }
 
 /// Resets the first set while an added one is down and unknown, and writes "later" to a key of that.
@@ -87,7 +139,7 @@ async fn overlook_added_set() -> Result<(Cluster, Client)> {
 #[tokio::test]
 #[ignore = "writes an archive"]
 async fn store_cluster_with_overlooked_set() -> Result<()> {
-    write_archive(&overlook_added_set().await?.0, OVERLOOKED_SET).await
+    write_archive(&overlook_added_set().await?.0, OVERLOOKED_SET, &[]).await
 }
 
 #[tokio::test]
@@ -108,7 +160,7 @@ async fn store_cluster_with_contested_key() -> Result<()> {
     for (path, shard) in paths.iter().zip(shards) {
         fs::write(path, shard)?;
     }
-    write_archive(cluster, CONTESTED_KEY).await
+    write_archive(cluster, CONTESTED_KEY, &[]).await
 }
 
 #[tokio::test]

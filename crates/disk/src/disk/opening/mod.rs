@@ -23,7 +23,7 @@ use crate::format::{
     ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
     TEMPORARY_DIRECTORY, TOKEN_PREFIX, UNDECODABLE_FILE, UPLOADS_DIRECTORY, decode_sealed,
 };
-use crate::registers::{LOG_PATH, check_register_formats, has_member_registers};
+use crate::registers::{LOG_DAMAGE_PATH, LOG_PATH, check_register_formats, has_member_registers};
 use crate::{
     ActivityRecord, DiskError, DiskIo, DiskResult, FileSystem, IoClass, OpenMode, RootLock,
 };
@@ -167,7 +167,7 @@ fn set_registers_aside(file_system: &dyn FileSystem, names: &[String]) -> DiskRe
 /// Frees the names of the orphans on a disk with a label, whose own registers are later.
 pub fn supersede_orphans(file_system: &dyn FileSystem) -> DiskResult<()> {
     let names = file_system.list_directory("")?;
-    for path in [DATABASE_PATH, LOG_PATH] {
+    for path in [DATABASE_PATH, LOG_PATH, LOG_DAMAGE_PATH] {
         let orphan_name = format!("{path}{ORPHAN_SUFFIX}");
         if names.contains(&orphan_name) {
             match file_system.rename_file(&orphan_name, &format!("{path}.previous{ORPHAN_SUFFIX}"))
