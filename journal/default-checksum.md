@@ -18,7 +18,8 @@ Every body already gets a CRC-64/NVME, twice, to detect [memory errors](wrong-sh
 Amazon S3 keeps only the client's algorithm. Barrow returns both, because the composite CRC32 of boto3 depends on the part size, and so
 cannot show that a copy by another tool is the same film.
 
-A GET loads the manifest anyway. A HeadObject with `x-amz-checksum-mode` of such an object now loads it too, unless it is cached.
+That made a HeadObject with `x-amz-checksum-mode` load the manifest: 25 calls instead of 24, and 28 ms instead of 4 on disks with 20 ms. Key and version records
+therefore now have that second checksum in an optional field, and no request derives it. The logged answers do not need it.
 
 A client that asked for CRC64NVME had caused a third pass with the same polynomial, which is gone.
 

@@ -6,7 +6,7 @@ The scripts are in `scripts/keys/` of `scripts.tar.gz`. Each takes the program a
 |---|---|
 | 1 | [Fixed](../created-keys.md#expiry), also for nodes that start after the step back: `clocks_that_are_set_back_after_an_outage_revive_no_key` |
 | 2 | [Fixed](../quotas.md#a-node-without-reports): `started_node_accepts_nothing_in_a_full_bucket` |
-| 3 | Open, and a known issue. The key's record would have to store the second checksum |
+| 3 | Fixed: the key's record stores the second checksum |
 | `mc watch` | Open, and a known issue |
 | `stored_formats/state.rs` | Fixed: the header is tolerated only where the expected state lacks it |
 

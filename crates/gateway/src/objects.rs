@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use barrow_hashing::{Crc64, combine_crc64s, derive_empty_part};
+use barrow_hashing::{Crc64, derive_empty_part};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     Answer, Invocation, KeyError, KeyRecord, PublishedObject, ReplicationStatus,
@@ -135,20 +135,15 @@ impl OpenObject {
         self.key.set.read_object(self.key.register, &self.info, range, PartCheck::CrcOnly).await
     }
 
-    /// Returns the CRC64NVME of an object whose client has chosen another checksum. It reads no shard.
-    pub async fn derive_additional_crc64(&self) -> Result<Option<Checksum>, StoreError> {
-        let algorithm = self.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm);
-        if matches!(algorithm, None | Some(ChecksumAlgorithm::Crc64Nvme)) {
-            return Ok(None);
-        }
-        if let ObjectData::Inline(content) = &self.info.data {
-            return Ok(Some(Crc64::from_bytes(content).into()));
-        }
-        match self.load_manifest().await {
-            // HeadObject still shows a lost object.
-            Err(StoreError::ObjectLost { .. }) => Ok(None),
-            result => Ok(result?.and_then(|manifest| combine_crc64s(&manifest.parts))),
-        }
+    /// Returns the CRC64NVME of an object whose client has chosen another checksum.
+    pub fn find_additional_crc64(&self) -> Option<Checksum> {
+        let (_, checksum) = self.info.checksum.as_ref()?;
+        let crc = match &self.info.data {
+            _ if checksum.algorithm == ChecksumAlgorithm::Crc64Nvme => return None,
+            ObjectData::Inline(content) => Crc64::from_bytes(content),
+            ObjectData::Sharded { .. } => Crc64(self.info.additional_crc64?),
+        };
+        Some(crc.into())
     }
 
     /// Returns `None` for an object that a PutObject has stored in its register.

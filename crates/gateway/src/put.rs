@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use barrow_admission::Permit;
 use barrow_consensus::StartVector;
-use barrow_hashing::combine_crc64s;
+use barrow_hashing::{combine_crc64s, compute_additional_crc64};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::IsPutRunning;
 use barrow_protocol::records::{
@@ -176,6 +176,7 @@ impl Put {
         let Self { gateway, key, request: PutRequest { attributes, .. }, .. } = &*self;
         let checksum = part.info.checksum.clone().or_else(|| combine_crc64s(from_ref(&part.info)));
         let summary = self.summarize_body(part.info.md5, checksum);
+        let additional_crc64 = compute_additional_crc64(&summary.checksum, from_ref(&part.info));
 
         let manifest = Manifest::new(key.name.clone(), upload_id, vec![part.info]);
         let mut manifest =
@@ -192,7 +193,8 @@ impl Put {
         body.repeat_key_check().await?;
         let receipts = manifest.get_receipts();
         let data = receipts.build_object_data(receipts.get_fence())?;
-        let object = summary.into_info(upload_id, attributes.clone(), data);
+        let mut object = summary.into_info(upload_id, attributes.clone(), data);
+        object.additional_crc64 = additional_crc64;
         permit.record_commit();
         let published = self.publish_object(epoch, policy, object, Some(receipts), body).await?;
         manifest.record_late_holders();

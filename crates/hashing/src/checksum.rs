@@ -125,6 +125,16 @@ pub fn combine_crc64s(parts: &[PartInfo]) -> Option<Checksum> {
     parts.iter().try_fold(0, append_part).map(|crc| Crc64(crc).into())
 }
 
+/// Returns the [`ObjectInfo::additional_crc64`] of an object with `checksum` and `parts`. Parts have
+/// their CRCs only in a cluster that can store the result.
+pub fn compute_additional_crc64(
+    checksum: &Option<(ChecksumType, Checksum)>,
+    parts: &[PartInfo],
+) -> Option<u64> {
+    checksum.as_ref().filter(|(_, checksum)| checksum.algorithm != ChecksumAlgorithm::Crc64Nvme)?;
+    combine_crc64s(parts).map(|crc| decode_crc(&crc.digest))
+}
+
 impl From<Crc64> for Checksum {
     fn from(Crc64(crc): Crc64) -> Self {
         encode_crc(ChecksumAlgorithm::Crc64Nvme, crc)

@@ -18,8 +18,8 @@ mod sequence;
 
 pub use body::{BodyDigests, BodyHasher, HashOptions};
 pub use checksum::{
-    ChecksumHasher, combine_checksums, combine_crc64s, combine_etags, compute_checksum,
-    derive_empty_part, get_digest_length,
+    ChecksumHasher, combine_checksums, combine_crc64s, combine_etags, compute_additional_crc64,
+    compute_checksum, derive_empty_part, get_digest_length,
 };
 pub use crc64::{Crc64, Crc64Shift};
 pub use sequence::Sha256Sequence;

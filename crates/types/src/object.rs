@@ -66,4 +66,8 @@ pub struct ObjectInfo {
     pub modified: Timestamp,
     pub attributes: ObjectAttributes,
     pub data: ObjectData,
+    /// The CRC-64/NVME of a sharded object whose `checksum` has another algorithm. The record that
+    /// holds the object stores it in an optional field.
+    #[serde(skip)]
+    pub additional_crc64: Option<u64>,
 }

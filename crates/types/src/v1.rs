@@ -88,6 +88,6 @@ impl From<ObjectInfo> for crate::ObjectInfo {
     fn from(object: ObjectInfo) -> Self {
         let ObjectInfo { upload_id, size, etag, checksum, modified, attributes, data } = object;
         let (attributes, data) = (attributes.into(), data.into());
-        Self { upload_id, size, etag, checksum, modified, attributes, data }
+        Self { upload_id, size, etag, checksum, modified, attributes, data, additional_crc64: None }
     }
 }

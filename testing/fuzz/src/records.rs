@@ -44,6 +44,7 @@ fn create_key_record(key: &ObjectKey) -> KeyRecord {
         modified,
         attributes: Default::default(),
         data: ObjectData::Inline("data".into()),
+        additional_crc64: None,
     };
     record.publish_object(epoch, Default::default(), object, &conditions).unwrap();
     record.create_upload(key, 2, modified, UploadKind::Multipart(Default::default())).unwrap();

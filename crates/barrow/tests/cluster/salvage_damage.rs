@@ -10,6 +10,7 @@ use barrow_client::{Client, Content, Method, Request};
 use barrow_erasure::{STORED_BLOCK_SIZE, STRIPE_SIZE};
 use barrow_testkit::{Cluster, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use fastrand::Rng;
 use tokio::time::timeout;
 
@@ -17,7 +18,7 @@ use crate::corruption::flip_bit;
 use crate::integrity::CRC_POLYNOMIAL;
 use crate::lost_objects::{delete_lost, lose_set, reset_set, reset_set_from, save_list};
 use crate::repair::wait_for_status;
-use crate::salvage::{check_salvage, replace_disks, run_salvage};
+use crate::salvage::{check_salvage, list_versions, replace_disks, run_salvage};
 use crate::{BUCKET, KIB, start_cluster};
 
 const STRIPE_COUNT: usize = 3;
@@ -308,6 +309,31 @@ async fn empty_multipart_object_is_whole_after_a_reset() -> Result<()> {
     assert_eq!(client.get_object(BUCKET, "empty").await?, "");
     assert_eq!(client.send(request).await?.get_text(), attributes);
     cluster.wait_until_healthy().await
+}
+
+#[tokio::test]
+async fn head_object_needs_no_manifest_for_the_crc64_beside_another_checksum() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    let body = vec![7; 100_000];
+    let crc32 = BASE64_STANDARD.encode(crc_fast::crc32_iso_hdlc(&body).to_be_bytes());
+    let expected = BASE64_STANDARD.encode(crc_fast::crc64_nvme(&body).to_be_bytes());
+    let put = Request::for_object(Method::PUT, BUCKET, "master").with_body(body);
+    let put = &put.with_header("x-amz-checksum-crc32", crc32);
+    for _ in 0..3 {
+        client.send(put).await?;
+    }
+    // The last noncurrent version becomes current again.
+    let ids = list_versions(client).await?;
+    client.delete_version(BUCKET, "master", &ids[0]).await?;
+    cluster.wait_until_healthy().await?;
+    lose_set(cluster).await?;
+    for id in &ids[1..] {
+        let head = Request::for_object(Method::HEAD, BUCKET, "master").with_query("versionId", id);
+        let response = client.send(&head.with_header("x-amz-checksum-mode", "ENABLED")).await?;
+        assert_eq!(response.get_header("x-amz-checksum-crc64nvme"), Some(expected.as_str()));
+    }
+    Ok(())
 }
 
 #[tokio::test]

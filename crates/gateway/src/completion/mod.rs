@@ -11,6 +11,7 @@ pub(crate) mod holders;
 use std::sync::Arc;
 
 use barrow_consensus::StartVector;
+use barrow_hashing::compute_additional_crc64;
 use barrow_protocol::records::{
     CompletionStart, KeyError, KeyRecord, MultipartSettings, PartListDigest, PublishedObject,
     Upload, Version,
@@ -170,7 +171,7 @@ impl Completion {
         let settings = upload.get_settings().filter(|it| it.bucket_generation == bucket.generation);
         let settings = settings.ok_or(StoreError::NoSuchUpload)?;
 
-        let (summary, mut manifest) = self.store_manifest(settings).await?;
+        let (summary, additional_crc64, mut manifest) = self.store_manifest(settings).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
         // Rebuilding shards may have taken minutes since the request was authorized, and `bucket` read.
         if let Some(key_id) = &self.request.signer {
@@ -185,7 +186,9 @@ impl Completion {
         let publish = |record: &mut KeyRecord, starts: &StartVector| {
             // If too many holders have started again, the next epoch takes a new inventory.
             let data = receipts.build_object_data(starts).map_err(|_| StoreError::Contended)?;
-            let object = summary.clone().into_info(upload.id, settings.attributes.clone(), data);
+            let mut object =
+                summary.clone().into_info(upload.id, settings.attributes.clone(), data);
+            object.additional_crc64 = additional_crc64;
             Ok::<_, StoreError>(self.apply_step(record, |record| {
                 record.publish_version(
                     upload.epoch,
@@ -206,7 +209,7 @@ impl Completion {
     async fn store_manifest(
         &self,
         settings: &MultipartSettings,
-    ) -> Result<(PublishedObject, StoredManifest), StoreError> {
+    ) -> Result<(PublishedObject, Option<u64>, StoredManifest), StoreError> {
         let Self { gateway, key, request, .. } = self;
         let upload = key.get_upload_ref(request.upload_id);
         let mut search = HolderSearch::new(key, upload);
@@ -232,7 +235,8 @@ impl Completion {
                 continue;
             }
             if let Some(stored) = search.run_round(&manifest, &selected, respondents).await? {
-                return Ok((summary, stored));
+                let additional_crc64 = compute_additional_crc64(&summary.checksum, &manifest.parts);
+                return Ok((summary, additional_crc64, stored));
             }
         }
     }

@@ -54,5 +54,6 @@ fn create_object(upload_id: UploadId, manifest: ManifestHash) -> ObjectInfo {
         modified: Timestamp(0),
         attributes: Default::default(),
         data: ObjectData::Sharded { set: SetId(0), manifest, holders: Box::default() },
+        additional_crc64: None,
     }
 }

@@ -85,7 +85,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     if request.parse_keyword("x-amz-checksum-mode", &CHECKSUM_MODES)? == Some(true) {
         checksum.add_headers(&mut response);
         if range.is_none() {
-            let crc64 = opened.derive_additional_crc64().await?;
+            let crc64 = opened.find_additional_crc64();
             ChecksumFields::from_part(crc64.as_ref()).add_headers(&mut response);
         }
     }
@@ -201,7 +201,7 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
             "storageclass" => xml.add_storage_class(),
             "checksum" if object.checksum.is_none() => {}
             "checksum" => {
-                let crc64 = opened.derive_additional_crc64().await?;
+                let crc64 = opened.find_additional_crc64();
                 // Only this operation omits the part count of a composite checksum.
                 let etag = ETag { part_count: None, ..object.etag };
                 xml.add_parent("Checksum", |xml| {

@@ -24,16 +24,22 @@ barrow_types::optional_fields! {
         14 => pub(super) current_copies: CopyStates,
         /// Of the versions in the updates. It is empty in memory, where each version has its own.
         15 => update_copies: BTreeMap<UploadId, CopyStates>,
+        /// Of the current object and those in the updates. It is empty in memory too.
+        70 => additional_crc64s: BTreeMap<UploadId, u64>,
     }
 }
 
 impl OptionalFields for KeyRecord {
     fn to_tagged_values(&self) -> TaggedValues {
         let versions = self.get_updates().iter().filter_map(|update| update.version.as_ref());
-        let replicated = versions.filter(|version| !version.copies.is_empty());
+        let replicated = versions.clone().filter(|version| !version.copies.is_empty());
         let update_copies = replicated.map(|it| (it.label.upload, it.copies.clone())).collect();
+        let objects = versions.filter_map(|version| version.object.as_ref()).chain(&self.object);
+        let additional_crc64s =
+            objects.filter_map(|it| Some((it.upload_id, it.additional_crc64?))).collect();
+        let nested = KeyFields { update_copies, additional_crc64s, ..KeyFields::default() };
         let mut values = self.optional.to_tagged_values();
-        values.extend(KeyFields { update_copies, ..KeyFields::default() }.to_tagged_values());
+        values.extend(nested.to_tagged_values());
         values
     }
 
@@ -46,6 +52,14 @@ impl OptionalFields for KeyRecord {
         for (upload, copies) in std::mem::take(&mut self.optional.update_copies) {
             let version = self.history.as_mut().and_then(|it| it.find_version_mut(upload));
             version.ok_or(DecodeError::Malformed { format })?.copies = copies;
+        }
+        for (upload, crc) in std::mem::take(&mut self.optional.additional_crc64s) {
+            // A version that has become current again is in an update too.
+            let current = self.object.as_mut().filter(|object| object.upload_id == upload);
+            let version = self.history.as_mut().and_then(|it| it.find_version_mut(upload));
+            for object in current.into_iter().chain(version.and_then(|it| it.object.as_mut())) {
+                object.additional_crc64 = Some(crc);
+            }
         }
         Ok(())
     }

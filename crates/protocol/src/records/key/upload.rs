@@ -94,6 +94,7 @@ impl PublishedObject {
         data: ObjectData,
     ) -> ObjectInfo {
         let Self { size, etag, checksum, modified, .. } = self;
-        ObjectInfo { upload_id, size, etag, checksum, modified, attributes, data }
+        let additional_crc64 = None;
+        ObjectInfo { upload_id, size, etag, checksum, modified, attributes, data, additional_crc64 }
     }
 }

@@ -101,13 +101,16 @@ barrow_types::optional_fields! {
     #[derive(Debug, Default, Deserialize)]
     pub struct VersionFields {
         10 => copies: CopyStates,
+        70 => additional_crc64: Option<u64>,
     }
 }
 
 impl OptionalFields for VersionRecord {
     fn to_tagged_values(&self) -> TaggedValues {
         let copies = self.version.as_ref().map(|it| it.copies.clone()).unwrap_or_default();
-        VersionFields { copies }.to_tagged_values()
+        let additional_crc64 =
+            self.version.as_ref().and_then(|it| it.object.as_ref()?.additional_crc64);
+        VersionFields { copies, additional_crc64 }.to_tagged_values()
     }
 
     fn set_tagged_values(
@@ -117,7 +120,11 @@ impl OptionalFields for VersionRecord {
     ) -> Result<(), DecodeError> {
         let mut fields = VersionFields::default();
         fields.set_tagged_values(format, values)?;
-        self.version.as_mut().ok_or(DecodeError::Malformed { format })?.copies = fields.copies;
+        let version = self.version.as_mut().ok_or(DecodeError::Malformed { format })?;
+        version.copies = fields.copies;
+        if let Some(object) = &mut version.object {
+            object.additional_crc64 = fields.additional_crc64;
+        }
         Ok(())
     }
 }

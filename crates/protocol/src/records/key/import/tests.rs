@@ -19,6 +19,7 @@ fn create_version(sequence: u64, is_null: bool) -> RetiredVersion {
         modified: time,
         attributes: Default::default(),
         data: ObjectData::Inline("x".into()),
+        additional_crc64: None,
     };
     let label = VersionLabel { upload, sequence, is_null, modified: time, published: time };
     let version =
