@@ -35,6 +35,8 @@ class BarrowCluster(Cluster):
         command = [self.binary, "cluster", "up", "--dir", self.directory, "--nodes", NODE_COUNT]
         command += ["--disks-per-node", 1, "--base-port", options.base_port]
         command += [f"--set={setting}" for setting in settings]
+        if variant.spares_per_node:
+            command += ["--spares-per-node", variant.spares_per_node]
         command += ["--tls"] if variant.uses_tls else []
         manifest_path = self.directory / "cluster.json"
         manifest_path.unlink(missing_ok=True)

@@ -24,6 +24,8 @@ class Variant:
     settings: tuple[str, ...] = ()
     # Whether clients and nodes all connect with TLS.
     uses_tls: bool = False
+    # Barrow's spares, which stay unmounted unless the benchmark mounts one.
+    spares_per_node: int = 0
 
     @property
     def shard_size(self) -> int:
