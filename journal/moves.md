@@ -96,6 +96,42 @@ The test that replaces every node found a panic in status. A restarted node knew
 A removal could live in the configuration alone. Every node would then need the new file before it stopped waiting for the old one, and
 a half-edited site would disagree about isolation. So the move record has it, and the file's `removed` serves only the commands.
 
+## Creating sets
+
+A set's id is its index in the map, and the map came only from the node list of the configuration file. A set of spares has no place in that list.
+Every stored format of the map and of an expansion is released, so none could gain a field.
+
+| Option | Outcome |
+|---|---|
+| The expansion record names the 12 disks, and gets a phase `Reserved` | Rejected. It needs a second gossip message beside the released one, and the file must repeat all disks before a later node can join |
+| Created sets get ids from a range of their own | Rejected. Status, the clients and the retirements index by id |
+| List the set first, and format it then | Rejected. Every listing needs every listed set, so a crash in between would stop them |
+| An expansion without nodes, and 12 moves that give the members their disks | Chosen. No released format changes, moves already decide who gets a spare, and labels already spread them |
+
+The map's entry for such a set repeats the disks of the least tolerant set. Only its concentration is ever read, because each member has a move.
+A file needs just the numbers of these expansions, and only once later nodes join, so `cluster expand` writes them.
+
+Two registers decide: the expansion gives the id, and the move record the disks. `crates/protocol/tests/model/set_creation.rs` runs both
+production records with two movers that may pause, added nodes that want the same number, and a takeover.
+
+| Removed safeguard | Violation |
+|---|---|
+| Added nodes may replace the proposal of a created set, as they may any other | The set's id has both their disks and the moved ones |
+| The moves precede the proposal | The same |
+| A takeover ignores the reservation | One spare has two members |
+| A paused mover proposes at the latest number, instead of the reserved one | A final proposal without disks blocks all later expansions |
+
+The record stores only how many sets are wanted. A stored plan would need a rule for each disk that fails during days of copying, whereas a plan
+from the current pool needs none. That is only safe if it converges. A greedy choice for one set after another could strand a later one, and add drains in each pass.
+So the planner selects for all sets at once, under the limits per node and rack times their number. Those limits nest, so any greedy order finds a largest selection, and
+dealing it out in the order of racks and nodes keeps each set within its share. The tests check that a second pass adds no drain.
+
+What "surplus" means is a choice. A share of the members, such as 3%, would refuse the new set of a 13th node with 12 disks. A node's `spares` also has the
+disks that `--as-spares` added for growth. So `cluster.kept_spares` counts those that were configured with `--spares`. It is not in `[repair]`, because status
+compares that section between nodes, and an expansion would have made the files differ.
+
+A cluster of 4 racks with 3 disks of each set in each cannot grow by one node in one of them: no rack can have over a quarter of the disks. The command says so.
+
 ## Defects that an independent test found
 
 | Seen | Cause | Change |

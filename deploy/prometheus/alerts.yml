@@ -124,9 +124,8 @@ groups:
           summary: "{{ $labels.disk }} is out of service"
           runbook: docs/runbook.md#replace-a-disk
       - alert: BarrowSparesLow
-        # A drain holds its spare for hours, so this waits for a day.
-        expr: 2 * max(barrow_spares_ready) < max(barrow_spares)
-        for: 1d
+        expr: 2 * max(barrow_spares_ready + barrow_spares_reserved) < max(barrow_spares)
+        for: 15m
         labels: { severity: warning }
         annotations:
           summary: Fewer than half of the spares are ready

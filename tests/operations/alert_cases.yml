@@ -146,12 +146,17 @@ tests:
       - { series: 'barrow_spares{instance="other"}', values: 0x1600 }
       - { series: 'barrow_spares_ready{instance="mover"}', values: 5x1600 }
       - { series: 'barrow_spares_ready{instance="other"}', values: 0x1600 }
+      - { series: 'barrow_spares_reserved{instance="mover"}', values: 1x40 0x1560 }
+      - { series: 'barrow_spares_reserved{instance="other"}', values: 0x1600 }
       - { series: 'barrow_members_without_spare{instance="mover"}', values: 1x1600 }
       - { series: 'barrow_spares_suspended{instance="mover"}', values: 0x50 1x1550 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{ labels: '{alertname="BarrowNoTakeover"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{ labels: '{alertname="BarrowSparesLow"}', value: 1 }]
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 26h
         exp_samples:
@@ -165,6 +170,7 @@ tests:
       - { series: 'barrow_disk_live{set="0"}', values: 9x90 }
       - { series: barrow_spares, values: 0x90 }
       - { series: barrow_spares_ready, values: 0x90 }
+      - { series: barrow_spares_reserved, values: 0x90 }
       - { series: barrow_members_without_spare, values: 3x90 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

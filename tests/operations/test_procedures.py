@@ -146,6 +146,13 @@ def test_spares_are_added_and_a_disk_is_drained(site):
     assert next((site.get_machine("store7") / "dev/sdz").rglob("*.shard"), None)
 
 
+def test_single_node_adds_a_set():
+    with deploy_site(disk_count=12) as site, site.run_client():
+        site.prepare_nodes([49])
+        assert "The cluster has 5 sets" in site.run_section("runbook.md#add-a-single-node")
+        site.wait_until_healthy()
+
+
 def test_node_is_retired_in_favour_of_a_single_new_one(site):
     site.prepare_nodes([49])
     assert "Removed" in site.run_section("runbook.md#retire-a-node")

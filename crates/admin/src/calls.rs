@@ -193,6 +193,9 @@ pub struct Layout {
     pub active_set_count: usize,
     /// Why this node has not joined the cluster yet.
     pub join_error: Option<String>,
+    /// The sets that `barrow admin create-sets` has yet to add.
+    #[serde(default)]
+    pub pending_set_count: usize,
 }
 
 impl AdminCall for GetLayout {

@@ -36,7 +36,7 @@ pub use crate::access_keys::{CreateKey, EncryptKeys, KeyDescription, ListKeys, N
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
 pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
-pub use crate::moves::{ControlDrains, RemoveNodes, SuspendSpares};
+pub use crate::moves::{CancelSetCreation, ControlDrains, CreateSets, RemoveNodes, SuspendSpares};
 pub use crate::quotas::{MeasurePrefix, SetQuota};
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
@@ -218,6 +218,12 @@ impl AdminApi {
             ControlDrains::NAME => encode_reply::<ControlDrains>(
                 Box::pin(decode_call::<ControlDrains>(body)?.execute(&self.node)).await?,
             ),
+            CreateSets::NAME => encode_reply::<CreateSets>(
+                Box::pin(decode_call::<CreateSets>(body)?.execute(&self.node)).await?,
+            ),
+            CancelSetCreation::NAME => encode_reply::<CancelSetCreation>(
+                Box::pin(CancelSetCreation.execute(&self.node)).await?,
+            ),
             RemoveNodes::NAME => encode_reply::<RemoveNodes>(
                 Box::pin(decode_call::<RemoveNodes>(body)?.execute(&self.node)).await?,
             ),
@@ -271,11 +277,15 @@ impl AdminApi {
 
     async fn get_layout(&self) -> Layout {
         let cluster = &self.node.cluster;
-        cluster.attempt_map_refresh().await;
+        futures::join!(
+            cluster.attempt_map_refresh(),
+            self.node.administration.attempt_move_refresh()
+        );
         Layout {
             active_set_count: cluster.count_active_sets(),
             map: cluster.get_map().as_ref().clone(),
             join_error: self.node.get_join_error(),
+            pending_set_count: self.node.administration.count_pending_sets(),
         }
     }
 

@@ -1,7 +1,9 @@
-//! The calls behind `barrow admin drain`, `suspend-spares`, `resume-spares` and `barrow cluster remove-node`.
+//! The calls behind `barrow admin drain`, `suspend-spares`, `resume-spares`, `create-sets` and
+//! `barrow cluster remove-node`.
 
 use barrow_maintenance::{DrainSelection, MoveError};
 use barrow_node::Node;
+use barrow_protocol::reports::SetCreationPlan;
 use barrow_s3::{ErrorCode, Result, S3Error};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +76,38 @@ impl RemoveNodes {
         };
         let nodes = self.names.iter().map(find_node).collect::<Result<Vec<_>>>()?;
         node.administration.remove_nodes(&nodes).await.map_err(convert_error)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CreateSets {
+    pub kept_spare_count: usize,
+    pub is_dry_run: bool,
+}
+
+impl AdminCall for CreateSets {
+    const NAME: &str = "create-sets";
+    type Reply = SetCreationPlan;
+}
+
+impl CreateSets {
+    pub(crate) async fn execute(self, node: &Node) -> Result<SetCreationPlan> {
+        let request = node.administration.request_sets(self.kept_spare_count, self.is_dry_run);
+        request.await.map_err(convert_error)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CancelSetCreation;
+
+impl AdminCall for CancelSetCreation {
+    const NAME: &str = "cancel-set-creation";
+    type Reply = ();
+}
+
+impl CancelSetCreation {
+    pub(crate) async fn execute(self, node: &Node) -> Result<()> {
+        node.administration.cancel_set_request().await.map_err(convert_error)
     }
 }
 

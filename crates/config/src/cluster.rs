@@ -1,5 +1,6 @@
 //! The `[cluster]` section and the `[[nodes]]` list.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -34,6 +35,13 @@ pub struct ClusterConfig {
     /// (journal/drain.md).
     #[serde(default, with = "humantime_serde")]
     pub download_drain_timeout: Option<Duration>,
+    /// The spares that `barrow admin create-sets` leaves.
+    #[serde(default)]
+    pub kept_spares: usize,
+    /// The numbers of the expansions that have added a created set instead of nodes. Only a file
+    /// with later nodes needs them, so `barrow cluster expand` appends them.
+    #[serde(default)]
+    pub set_expansions: BTreeSet<ExpansionNumber>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -88,7 +96,10 @@ impl NodeConfig {
     }
 }
 
-pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
+pub(crate) fn validate_nodes(
+    nodes: &[NodeConfig],
+    set_expansions: &BTreeSet<ExpansionNumber>,
+) -> Result<(), InvalidValue> {
     let mut names = UniqueValues::new();
     let mut ports = UniqueValues::new();
     let mut directories = UniqueValues::new();
@@ -97,10 +108,11 @@ pub(crate) fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), InvalidValue> {
         check_identifier(&format_key("name"), &node.name)?;
         names.insert_value(format_key("name"), "", &node.name)?;
         let previous = index.checked_sub(1).map(|index| nodes[index].expansion);
-        let expected_numbers = previous.map_or(0..=0, |previous| previous..=previous + 1);
-        if !expected_numbers.contains(&node.expansion) {
+        let find_next = |previous| (previous + 1..).find(|number| !set_expansions.contains(number));
+        let expected_numbers = previous.map_or([Some(0); 2], |last| [Some(last), find_next(last)]);
+        if !expected_numbers.contains(&Some(node.expansion)) {
             let reason = "must be 0 for the first nodes, and rise by 1 with each group of added \
-                          nodes; the entry of a removed node must stay";
+                          nodes, skipping cluster.set_expansions; the entry of a removed node must stay";
             return Err(InvalidValue::new(format_key("expansion"), node.expansion, reason));
         }
         if node.host.parse::<IpAddr>().is_err() {

@@ -12,6 +12,7 @@ use crate::disk::uploads::reader::check_read_range;
 use crate::disk::uploads::records::read_manifest_file;
 use crate::files::ignore_error;
 use crate::format::{get_prefix_path, get_upload_path, parse_upload_name};
+use crate::io::{Request, Transfer};
 use crate::registers::ReadOnlyRegisters;
 use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, OpenMode, UploadFile};
 
@@ -79,7 +80,7 @@ impl ReadOnlyDisk {
             let file = file.map_or_else(|| open(&corrupt_path), Ok)?;
             Ok(file.read_for_sending(range.start, size as usize)?)
         };
-        self.0.io.run_job(IoClass::Repair, read).await
+        self.0.io.run_request(Request::new(IoClass::Repair, Transfer::Read(size)), read).await
     }
 
     pub(crate) async fn access_registers<T: Send + 'static>(

@@ -9,11 +9,9 @@ use barrow_maintenance::FormatError;
 use barrow_placement::{Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AnnounceExpansions, ProbeAddedNodes};
-use barrow_protocol::records::{DECIDING_SET, ExpansionPhase, ExpansionRecord};
 use barrow_replica::NodeHandler;
-use barrow_runtime::audit_layout_change;
-use barrow_types::NodeId;
 use barrow_types::version::Feature;
+use barrow_types::{NodeId, SET_SIZE, SetId};
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
@@ -34,6 +32,8 @@ enum JoinError {
     Format(#[from] FormatError),
     #[error("expansion {0} must finish first")]
     EarlierExpansion(ExpansionNumber),
+    #[error("`barrow admin create-sets` has taken the number of expansion {0}")]
+    CreatedSet(ExpansionNumber),
     #[error("nodes with only spares can join once the upgrade of the cluster has finished")]
     UpgradeUnfinished,
     #[error("{caller} cannot reach {cause}")]
@@ -93,25 +93,22 @@ impl Node {
         {
             return Err(JoinError::UpgradeUnfinished);
         }
+        let is_listed = cluster.list_expansions().len() >= number as usize;
+        if !is_listed && cluster.get_membership().has_all_members(SetId(first_index as u32)) {
+            // After a reset of the deciding set, only the moves show that the number is taken.
+            return Err(JoinError::CreatedSet(number));
+        }
         // Until the decision, the added nodes can be removed or configured differently.
-        self.administration.format_added_sets(&list_sets()[first_index..]).await?;
-        if cluster.list_expansions().len() < number as usize {
+        self.administration.format_added_sets(&list_sets()[first_index..], SET_SIZE).await?;
+        if !is_listed {
             self.check_reachability(expansion).await?;
         }
-        let listed = self.decide_expansion(number, expansion).await?;
-        cluster.adopt_expansion(number, &listed)?;
-
-        let sets = list_sets();
-        let added_sets = &sets[first_index..];
-        self.gateway.store_expansions(&sets).await?;
-        self.gateway.copy_records(added_sets, &sets, &[]).await?;
-
-        let active = ExpansionRecord { phase: ExpansionPhase::Active, ..listed };
-        cluster.adopt_expansion(number, &active)?;
-        let names = Vec::from_iter(expansion.nodes.iter().map(|node| node.layout.name.as_str()));
-        audit_layout_change("add_nodes", format!("expansion {number}: {}", names.join(", ")));
-        self.gateway.store_expansions(&sets).await?;
-        tracing::info!(expansion = number, set_count = added_sets.len(), "added sets take keys");
+        let proposal = self.administration.propose_expansion(number, expansion).await?;
+        if proposal.is_created_set() {
+            return Err(JoinError::CreatedSet(number));
+        }
+        let listed = self.administration.list_expansion(number, &proposal).await?;
+        self.administration.activate_expansion(number, listed).await?;
         Ok(())
     }
 
@@ -130,27 +127,6 @@ impl Node {
             })
         };
         try_join_all((0..call.first_node.0).map(NodeId).map(ask_node)).await.map(drop)
-    }
-
-    /// Returns the listed expansion with `number`, which may be a competing one.
-    async fn decide_expansion(
-        &self,
-        number: ExpansionNumber,
-        expansion: &Expansion,
-    ) -> Result<ExpansionRecord, StoreError> {
-        let (set, id) =
-            (self.cluster.get_set(DECIDING_SET), ExpansionRecord::get_register_id(number));
-        let propose = |record: &mut ExpansionRecord| {
-            record.propose_expansion(expansion);
-            Ok(record.expansion.clone())
-        };
-        let proposed = &set.change_register(id, propose).await?;
-        let list = |record: &mut ExpansionRecord| {
-            record.list_proposal(proposed);
-            Ok(record.clone())
-        };
-        let record = set.change_register(id, list).await?;
-        if record.phase < ExpansionPhase::Listed { Err(StoreError::Contended) } else { Ok(record) }
     }
 }
 

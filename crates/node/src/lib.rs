@@ -11,6 +11,7 @@ mod expansion;
 mod golden;
 mod handlers;
 mod moves;
+mod moves_file;
 mod node;
 mod old_disks;
 mod retirement;

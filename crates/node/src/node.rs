@@ -14,6 +14,7 @@ use barrow_types::DiskId;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use crate::moves_file::MovesFile;
 use crate::old_disks::OldDisks;
 use crate::state_file::RetirementsFile;
 
@@ -28,6 +29,7 @@ pub struct Node {
     pub pending_restart_sections: Mutex<Vec<String>>,
     pub old_disks: OldDisks,
     pub(crate) retirements_file: Arc<RetirementsFile>,
+    pub(crate) moves_file: MovesFile,
     /// The labels of its disks at its start, by disk index. It is set once the node has adopted the
     /// retirements in them and in that file.
     pub(crate) labels_loaded: OnceCell<Vec<(usize, Label)>>,
@@ -46,6 +48,7 @@ impl Node {
         let slots = disks.map(|(id, volume)| Arc::new(DiskSlot::new(cluster.clone(), id, volume)));
         let slots = slots.collect();
         Arc::new(Self {
+            moves_file: MovesFile::new(cluster.clone(), state_volume.clone()),
             retirements_file: RetirementsFile::new(cluster.clone(), state_volume),
             cluster,
             delivery: Arc::new(Delivery::new(gateway.clone())),

@@ -46,6 +46,7 @@ impl Node {
         let replies = results.filter(|result| std::future::ready(result.is_ok()));
         run_with_startup_timeout(PEER_TIMEOUT, replies.take(STARTUP_PEER_COUNT).count()).await;
         labels.iter().for_each(|(index, label)| self.slots[*index].adopt_moves(label));
+        run_with_startup_timeout(LABEL_TIMEOUT, self.moves_file.load_moves()).await;
         cluster.mark_retirements_loaded();
     }
 

@@ -15,7 +15,14 @@ use barrow_types::Retirements;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The file's name has the cluster id and the node's index. Nodes can therefore share a directory,
+/// and a start with another cluster id leaves this cluster's file unchanged.
+pub(crate) fn create_state_file(cluster: &Cluster, volume: Volume, extension: &str) -> StateFile {
+    let cluster_id = u128::from_be_bytes(cluster.map.cluster_id.0);
+    StateFile::new(volume, format!("{cluster_id:032x}-{}.{extension}", cluster.node.0))
+}
 
 pub(crate) struct RetirementsFile {
     cluster: Arc<Cluster>,
@@ -25,12 +32,9 @@ pub(crate) struct RetirementsFile {
 }
 
 impl RetirementsFile {
-    /// The file's name has the cluster id and the node's index. Nodes can therefore share a
-    /// directory, and a start with another cluster id leaves this cluster's file unchanged.
     pub fn new(cluster: Arc<Cluster>, volume: Volume) -> Arc<Self> {
-        let cluster_id = u128::from_be_bytes(cluster.map.cluster_id.0);
-        let name = format!("{cluster_id:032x}-{}.state", cluster.node.0);
-        Arc::new(Self { cluster, file: StateFile::new(volume, name), stored: Mutex::default() })
+        let file = create_state_file(&cluster, volume, "state");
+        Arc::new(Self { cluster, file, stored: Mutex::default() })
     }
 
     /// Makes the node adopt the retirements in the file, unless it has done so already.

@@ -43,10 +43,14 @@ impl Node {
         environment.spawn_task(self.gateway.clone().export_quota_gauges());
         environment.spawn_task(self.gateway.clone().run_key_encryption());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
+        let node = self.clone();
+        let update_moves_file = |()| async move { node.moves_file.run_updates().await };
+        environment.spawn_task(retirements_loaded.clone().then(update_moves_file));
         let cluster = self.cluster.clone();
         environment.spawn_task(retirements_loaded.then(|()| gossip_membership(cluster)));
         environment.spawn_task(resolve_address_refusals(self.cluster.clone()));
         environment.spawn_task(self.administration.clone().run_mover());
+        environment.spawn_task(self.administration.clone().run_set_creation());
         environment.spawn_task(survey_peer_clocks(self.clone()));
         environment.spawn_task(store_counted_times(self.clone()));
         environment.spawn_task(raise_cluster_version(self.cluster.clone()));

@@ -5,6 +5,7 @@ use barrow_types::{ClusterId, DiskId, MemberIndex, NodeId, RegisterId, SET_SIZE,
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::expansion::ExpansionNumber;
 use crate::planner::{LayoutError, NodeLayout, SLOT_COUNT, build_sets};
 
 /// The slots from `first_slot` up to the next range belong to `set`.
@@ -47,9 +48,13 @@ impl ClusterMap {
     }
 
     /// Returns the next epoch. The disks of `nodes` form new sets, which are the home of no key. If no
-    /// node has any, they join with only their spares.
+    /// node has any, they join with only their spares. Without nodes, it adds a created set.
     pub fn add_nodes(&self, nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
         let mut map = Self { epoch: self.epoch + 1, ..self.clone() };
+        if self.epoch > 0 && nodes.is_empty() {
+            map.sets.push(*self.get_members(self.find_least_tolerant_set()));
+            return Ok(map);
+        }
         map.locations.extend(nodes.iter().map(|node| vec![(SetId(0), 0); node.disk_count]));
         let has_only_spares = self.epoch > 0 && nodes.iter().all(|node| node.disk_count == 0);
         let sets = if has_only_spares { Vec::new() } else { build_sets(&nodes)? };
@@ -100,6 +105,7 @@ impl ClusterMap {
     }
 
     /// Returns the disks with which the set was formed. [`Self::resolve_members`] has the current ones.
+    /// For a created set, these are the disks of another set, and only state its planned tolerance.
     pub fn get_members(&self, set: SetId) -> &[DiskId; SET_SIZE] {
         &self.sets[set.0 as usize]
     }
@@ -117,6 +123,16 @@ impl ClusterMap {
 
     pub fn list_sets(&self) -> impl ExactSizeIterator<Item = SetId> + Clone + use<> {
         (0..self.sets.len() as u32).map(SetId)
+    }
+
+    /// Returns the id that the next added set gets.
+    pub fn get_next_set(&self) -> SetId {
+        SetId(self.sets.len() as u32)
+    }
+
+    /// Returns the number that the next expansion gets.
+    pub fn get_next_expansion(&self) -> ExpansionNumber {
+        self.epoch as ExpansionNumber
     }
 
     pub fn list_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + Clone + use<> {

@@ -5,11 +5,12 @@ use barrow_types::{DiskId, Membership, Role, SET_SIZE, SetId};
 use crate::map::ClusterMap;
 
 impl ClusterMap {
-    /// Returns the disk of each member of `set`. It may be on a node of a later expansion.
+    /// Returns the disk of each member of `set`. It may be on a node of a later expansion. The map
+    /// may lack `set` if `membership` has all its members.
     pub fn resolve_members(&self, set: SetId, membership: &Membership) -> [DiskId; SET_SIZE] {
         std::array::from_fn(|member| {
             let latest = membership.find_member_move(set, member);
-            latest.map_or(self.get_members(set)[member], |latest| latest.target)
+            latest.map_or_else(|| self.get_members(set)[member], |latest| latest.target)
         })
     }
 

@@ -9,10 +9,16 @@ const WRITABLE_LOSS_COUNT: usize = SET_SIZE - WRITE_QUORUM;
 
 /// A number of one set's disks on one node, and in one rack. Nodes without a rack count as one rack,
 /// because they may be in one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Concentration {
     pub on_node: usize,
     pub in_rack: usize,
+}
+
+impl Concentration {
+    pub fn is_within(self, limit: Self) -> bool {
+        self.on_node <= limit.on_node && self.in_rack <= limit.in_rack
+    }
 }
 
 /// How a disk affects the tolerance of its set. A better fit compares less.
@@ -45,9 +51,20 @@ impl ClusterMap {
         })
     }
 
+    /// Returns the most disks that `set` should have on a node and in a rack.
+    pub fn get_planned_concentration(&self, set: SetId) -> Concentration {
+        self.find_max_concentration(self.get_members(set))
+    }
+
+    /// Returns the set that determines the cluster's tolerance, which a created set must reach.
+    pub fn find_least_tolerant_set(&self) -> SetId {
+        let worst = self.list_sets().max_by_key(|&set| self.get_planned_concentration(set));
+        worst.expect("a map has a set")
+    }
+
     /// Rates `disk` as one of the `disks` of `set`.
     pub fn rate_fit(&self, set: SetId, disks: &[DiskId], disk: DiskId) -> Fit {
-        let planned = self.find_max_concentration(self.get_members(set));
+        let planned = self.get_planned_concentration(set);
         let actual = self.measure_concentration(disks, disk);
         let rate_count = |actual_count, planned_count| match actual_count {
             count if count <= planned_count => Fit::KeepsTolerance,

@@ -2,6 +2,8 @@
 //!
 //! That saves seven of eight reads. It also restores a part whose other shards are too few.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +12,11 @@ use barrow_erasure::PartLayout;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{Claim, FindOldDisks, OldDisk, OldVolume, ReadOldShard};
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{DiskId, MemberIndex, PartInfo, UploadRef, mark_rare_branch};
+use barrow_types::{DiskId, MemberIndex, PartInfo, PartNumber, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::time::{sleep, timeout};
 
 use crate::replica::Replica;
 
@@ -24,10 +26,11 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// A claim waits this long for the copy, which is well within the timeout of its call.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
-/// Rebuilds are faster than a source whose single copies have under this rate.
-const MIN_BYTES_PER_SECOND: f64 = 1e6;
-/// For how long shards are then rebuilt, before the next attempt to copy one.
-const BACKOFF_DURATION: Duration = Duration::from_secs(20);
+/// Enough to keep the source busy between a reply and the next call.
+const READ_CONCURRENCY: usize = 4;
+/// A source that needs longer for those reads has about an eighth of a hard disk's rate, so that
+/// rebuilds from 8 peers are faster.
+const LATE_READ_THRESHOLD: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum CopyError {
@@ -39,11 +42,44 @@ pub enum CopyError {
     Target(DiskError),
 }
 
+/// Limits the concurrent reads of one target, so that their duration shows the speed of the source.
+pub struct SourceReads {
+    permits: Semaphore,
+    /// Each read that is late has a clone of this.
+    late_marker: Arc<()>,
+    read_became_late: Notify,
+}
+
+impl Default for SourceReads {
+    fn default() -> Self {
+        let (late_marker, read_became_late) = Default::default();
+        Self { permits: Semaphore::new(READ_CONCURRENCY), late_marker, read_became_late }
+    }
+}
+
+impl SourceReads {
+    async fn run_read<T>(&self, read: impl Future<Output = T>) -> T {
+        let _permit = self.permits.acquire().await;
+        let mut read = pin!(read);
+        if let Ok(result) = timeout(LATE_READ_THRESHOLD, &mut read).await {
+            return result;
+        }
+        let _marker = self.late_marker.clone();
+        self.read_became_late.notify_waiters();
+        read.await
+    }
+
+    fn has_late_read(&self) -> bool {
+        Arc::strong_count(&self.late_marker) > 1
+    }
+}
+
 /// Fills `disk` with the shards of one member.
 pub struct ShardCopier<'a> {
     pub set: &'a SetClient,
     pub member: MemberIndex,
     pub disk: &'a Disk,
+    pub reads: &'a SourceReads,
 }
 
 impl ShardCopier<'_> {
@@ -72,14 +108,22 @@ impl ShardCopier<'_> {
         part: PartInfo,
     ) -> Result<(), CopyError> {
         let length = PartLayout::new(part.size).get_shard_length();
+        let read_window = async |start: u64| {
+            let range = start..length.min(start + WINDOW_BYTES);
+            let call = ReadOldShard { disk: source.clone(), upload, part: part.clone(), range };
+            self.reads.run_read(self.call_source(source, &call)).await
+        };
+        // A writer makes rebuilds of its shard wait, so it must not exist during a slow first read.
+        let mut first_window = if length > 0 { Some(read_window(0).await?) } else { None };
         let (class, purpose) = (IoClass::Repair, ShardPurpose::NewData);
         let writer =
             self.disk.create_shard(upload, part.number, part.version, Some(length), class, purpose);
         let mut writer = writer.map_err(CopyError::Target)?.with_block_verification(length);
         for start in (0..length).step_by(WINDOW_BYTES as usize) {
-            let range = start..length.min(start + WINDOW_BYTES);
-            let call = ReadOldShard { disk: source.clone(), upload, part: part.clone(), range };
-            let blocks = self.call_source(source, &call).await?;
+            let blocks = match first_window.take() {
+                Some(blocks) => blocks,
+                None => read_window(start).await?,
+            };
             writer.append(blocks).await.map_err(|error| match error {
                 DiskError::Corrupt(_) => CopyError::Source(error.into()),
                 error => CopyError::Target(error),
@@ -103,13 +147,15 @@ pub struct FormerDisks {
     sources: Mutex<Vec<OldDisk>>,
     search_requested: Notify,
     first_search_finished: SetOnce<()>,
-    /// Until when the sources are not used.
-    backoff_end: Mutex<Option<Instant>>,
+    reads: SourceReads,
+    /// The parts whose copy has failed after its claim was answered. Their next claim is granted.
+    unreported_failures: Mutex<BTreeSet<(UploadRef, PartNumber)>>,
 }
 
 impl Replica {
     fn get_copier(&self) -> ShardCopier<'_> {
-        ShardCopier { set: &self.set, member: self.member, disk: &self.disk }
+        let reads = &self.former_disks.reads;
+        ShardCopier { set: &self.set, member: self.member, disk: &self.disk, reads }
     }
 
     /// Looks for the member's former disks at the opening, and again while shards are claimed.
@@ -132,6 +178,7 @@ impl Replica {
     }
 
     /// Answers a granted claim on the shard of `part` by copying it, if a former disk has it.
+    /// While that disk is late, the claim stays granted, and a rebuild competes with the copy.
     pub(crate) async fn copy_claimed_shard(
         self: &Arc<Self>,
         upload: UploadRef,
@@ -141,22 +188,33 @@ impl Replica {
         state.search_requested.notify_one();
         state.first_search_finished.wait().await;
         let sources = state.sources.lock().clone();
-        if sources.is_empty() || *state.backoff_end.lock() > Some(Instant::now()) {
+        let number = part.number;
+        if sources.is_empty()
+            || state.reads.has_late_read()
+            || state.unreported_failures.lock().remove(&(upload, number))
+        {
             return Claim::Granted;
         }
-        let (replica, number) = (self.clone(), part.number);
-        // The task outlives the claim if the shard is large.
+        let replica = self.clone();
+        // The task outlives the claim if the shard is large, or the source slow.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.environment.spawn_task(async move {
-            _ = sender.send(replica.copy_from_any_source(&sources, upload, part).await);
-        });
-        match timeout(CLAIM_TIMEOUT, receiver).await {
-            Ok(Ok(true)) => {
-                self.claims.release_claim(upload, number);
-                Claim::Committed
+            let is_copied = replica.copy_from_any_source(&sources, upload, part).await;
+            if sender.send(is_copied).is_err() && !is_copied {
+                replica.former_disks.unreported_failures.lock().insert((upload, number));
             }
-            Ok(_) => Claim::Granted,
-            Err(_) => Claim::Busy,
+        });
+        tokio::select! {
+            biased;
+            result = receiver => match result {
+                Ok(true) => {
+                    self.claims.release_claim(upload, number);
+                    Claim::Committed
+                }
+                _ => Claim::Granted,
+            },
+            () = state.reads.read_became_late.notified() => Claim::Granted,
+            () = sleep(CLAIM_TIMEOUT) => Claim::Busy,
         }
     }
 
@@ -167,19 +225,8 @@ impl Replica {
         part: PartInfo,
     ) -> bool {
         let length = PartLayout::new(part.size).get_shard_length();
-        let time_limit =
-            CLAIM_TIMEOUT + Duration::from_secs_f64(length as f64 / MIN_BYTES_PER_SECOND);
-        let started_at = Instant::now();
         for source in sources {
-            let result = self.get_copier().copy_shard(source, upload, part.clone()).await;
-            let is_unreachable =
-                matches!(result, Err(CopyError::Source(CallError::Timeout | CallError::Rpc(_))));
-            // After a late failure, no claim has been granted, so the next one must be.
-            let time_limit = if result.is_ok() { time_limit } else { CLAIM_TIMEOUT };
-            if is_unreachable || started_at.elapsed() >= time_limit {
-                *self.former_disks.backoff_end.lock() = Some(Instant::now() + BACKOFF_DURATION);
-            }
-            if result.is_ok() {
+            if self.get_copier().copy_shard(source, upload, part.clone()).await.is_ok() {
                 mark_rare_branch!("a moved member copies a shard from its former disk");
                 self.repair_listener.record_rebuilt_shard(upload, length);
                 return true;

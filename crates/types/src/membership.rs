@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, MemberIndex, SetId};
+use crate::{DiskId, MemberIndex, SET_SIZE, SetId};
 
 /// Numbers the moves of a cluster from 1. The epoch of a member or of a set is the number of its
 /// latest move, or 0 if it has had none.
@@ -33,13 +33,20 @@ pub enum MoveCause {
     Drain,
     /// Another disk gives the set a better tolerance for the loss of a node or rack.
     Tolerance,
+    /// `barrow admin create-sets` needs the disk for a new set, or has given it a member of one.
+    NewSet,
 }
 
 impl MoveCause {
     /// Returns whether the source becomes a spare by itself. After any other cause, it does so only
     /// once an operator has replaced or emptied it.
     pub fn is_source_reusable(self) -> bool {
-        matches!(self, Self::NodeOutage | Self::Tolerance)
+        matches!(self, Self::NodeOutage | Self::Tolerance | Self::NewSet)
+    }
+
+    /// Returns whether an operator has asked for the move, so that no suspension applies to it.
+    pub fn is_requested(self) -> bool {
+        matches!(self, Self::Drain | Self::NewSet)
     }
 }
 
@@ -49,6 +56,7 @@ pub struct Move {
     pub epoch: MoveEpoch,
     pub set: SetId,
     pub member: MemberIndex,
+    /// Equals `target` in the move that gives a member of a created set its first disk.
     pub source: DiskId,
     pub target: DiskId,
     pub cause: MoveCause,
@@ -90,6 +98,18 @@ impl Membership {
         self.list_moves().find(|entry| entry.set == set && entry.member == member)
     }
 
+    /// Returns whether the moves name a disk for every member of `set`, as for any created set.
+    pub fn has_all_members(&self, set: SetId) -> bool {
+        (0..SET_SIZE).all(|member| self.find_member_move(set, member).is_some())
+    }
+
+    /// Returns the moves whose sources have had no member since, the latest first.
+    pub fn list_departures(&self) -> impl Iterator<Item = &Move> {
+        self.list_moves().filter(|&entry| {
+            entry.source != entry.target && self.find_disk_move(entry.source) == Some(entry)
+        })
+    }
+
     /// Returns the latest move to or from `disk`.
     pub fn find_disk_move(&self, disk: DiskId) -> Option<&Move> {
         self.list_moves().find(|entry| entry.source == disk || entry.target == disk)
@@ -98,9 +118,8 @@ impl Membership {
     /// Returns the disks that have had the member and no other since, the latest first. They may
     /// still have its shards.
     pub fn list_former_disks(&self, set: SetId, member: MemberIndex) -> Vec<DiskId> {
-        let moves = self.list_moves().filter(|entry| entry.set == set && entry.member == member);
-        let departures = moves.filter(|&entry| self.find_disk_move(entry.source) == Some(entry));
-        departures.map(|entry| entry.source).collect()
+        let is_of_member = |entry: &&Move| entry.set == set && entry.member == member;
+        self.list_departures().filter(is_of_member).map(|entry| entry.source).collect()
     }
 
     /// Adds a move with the next epoch. Only the register that decides moves may do so.

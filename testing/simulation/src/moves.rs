@@ -1,4 +1,5 @@
-//! A final phase with spares: disks and nodes die, and the operator drains others, under faults.
+//! A final phase with spares: disks and nodes die, and the operator drains others and creates
+//! sets, under faults.
 //!
 //! No drive loses what it has synced, apart from at most one of each set that dies for good. The
 //! delay is so short that spares also take over from drives and nodes that then return. In the end
@@ -19,6 +20,7 @@ use crate::checks::survivors::check_eight_survivors;
 use crate::client::send_request;
 use crate::faults::inject_transient_faults;
 use crate::operations::OperationMix;
+use crate::operations::buckets::create_bucket;
 use crate::operations::status::get_status;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
@@ -42,7 +44,8 @@ pub async fn check_moves(workload: &Workload<'_>) -> Result<()> {
         mix.run_clients(workload, WINDOW),
         faults,
         destroy_hardware(world),
-        join_all(commands)
+        join_all(commands),
+        create_sets(world)
     )
     .0?;
     world.has_unreliable_clients.set(false);
@@ -50,8 +53,13 @@ pub async fn check_moves(workload: &Workload<'_>) -> Result<()> {
 
     wait_until_settled(workload).await?;
     // The check of convergence would accept the loss of an object with several moved holders.
-    let objects =
-        wait_for_answer("the objects are listed", async || list_stored_objects(workload).await);
+    let objects = wait_for_answer("the objects are listed", async || {
+        // A fault may have interrupted a client between its deletion and its creation of a bucket.
+        for bucket in workload.list_buckets().filter(|bucket| bucket.is_deletable) {
+            create_bucket(workload, bucket).await?;
+        }
+        list_stored_objects(workload).await
+    });
     for object in objects.await? {
         wait_until_readable(workload, object.key, Some(object.id)).await?;
     }
@@ -110,8 +118,27 @@ async fn run_command(world: &World, drains: &RefCell<Vec<DrainSelection>>) {
     _ = request.await;
 }
 
+/// Sometimes asks for sets that leave a spare for each set's dead drive, and sometimes cancels that.
+async fn create_sets(world: &World) {
+    let random = &world.random;
+    for is_cancellation in [false, false, true].into_iter().take(random.choose_item(&[0, 0, 2, 3]))
+    {
+        sleep(random.generate_offset(WINDOW / 2)).await;
+        let kept_count = world.sets.len() + random.choose_item(&[1, 8]);
+        tracing::info!(is_cancellation, kept_count, "the operator controls the creation of sets");
+        let request = send_request(world, async move |connection| {
+            let administration = &connection.node.administration;
+            Ok(match is_cancellation {
+                true => administration.cancel_set_request().await.is_ok(),
+                false => administration.request_sets(kept_count, false).await.is_ok(),
+            })
+        });
+        _ = request.await;
+    }
+}
+
 /// Waits until every member is in service and no move is pending. The operator ends a suspension,
-/// replaces the drives that have failed, and gives up the drains that have no usable target.
+/// replaces the drives that have failed, and gives up the drains and sets that lack usable spares.
 async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
     let world = workload.world;
     wait_until("all moves have finished", async || {
@@ -134,11 +161,14 @@ async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
         } else {
             Vec::new()
         };
-        let is_suspended = moves.is_suspended;
+        let (is_suspended, has_obstacle) = (moves.is_suspended, moves.set_obstacle.is_some());
         let request = send_request(world, async move |connection| {
             let administration = &connection.node.administration;
             if is_suspended {
                 _ = administration.suspend_moves(false).await;
+            }
+            if has_obstacle {
+                _ = administration.cancel_set_request().await;
             }
             Ok(administration
                 .cancel_drains(&DrainSelection { disks: Vec::new(), nodes })
@@ -150,16 +180,18 @@ async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
         // A vacated disk must become a spare again, and a member then returns to its node.
         let mut spares = status.nodes.iter().flat_map(|node| &node.spares);
         let is_reusable = |id: &str| {
-            moves
-                .departures
-                .iter()
-                .any(|entry| entry.disk == id && entry.cause == MoveCause::NodeOutage)
+            moves.departures.iter().any(|entry| {
+                entry.disk == id && matches!(entry.cause, MoveCause::NodeOutage | MoveCause::NewSet)
+            })
         };
         let is_erasing = spares.any(|spare| {
             spare.state == SpareState::Erasing
                 || (spare.state == SpareState::Vacated && is_reusable(&spare.id))
         });
-        let is_settled = moves.takeovers.is_empty() && moves.drains.is_empty() && !is_erasing;
+        let is_settled = moves.takeovers.is_empty()
+            && moves.drains.is_empty()
+            && moves.pending_set_count == 0
+            && !is_erasing;
         Ok(is_settled.then_some(()).with_context(|| format!("{moves:#?}")))
     })
     .await?;

@@ -15,8 +15,8 @@ use super::output::{format_bytes, summarize_lines};
 use super::status::list_disks;
 use crate::ConfigArgument;
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
+pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct DrainArguments {

@@ -2,6 +2,7 @@
 
 mod access;
 mod client;
+mod create_sets;
 mod dashboard;
 mod drain;
 mod keys;
@@ -90,6 +91,8 @@ pub enum AdminCommand {
     Scrub(maintenance::ScrubArguments),
     /// Move the members of disks or nodes to spares, by copying their shards while they serve
     Drain(drain::DrainArguments),
+    /// Form new sets from surplus spares, and move members so that each set keeps its tolerance
+    CreateSets(create_sets::CreationArguments),
     /// Keep spares from taking over, for planned work that lasts longer than repair.spare_delay
     SuspendSpares(ConfigArgument),
     /// Let spares take over again
@@ -171,6 +174,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,
         AdminCommand::Drain(arguments) => drain::run_drain(arguments).await?,
+        AdminCommand::CreateSets(arguments) => create_sets::create_sets(arguments).await?,
         AdminCommand::SuspendSpares(config) => drain::suspend_spares(config, true).await?,
         AdminCommand::ResumeSpares(config) => drain::suspend_spares(config, false).await?,
         AdminCommand::CreateKey(arguments) => keys::create_key(arguments).await?,

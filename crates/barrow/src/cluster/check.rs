@@ -219,7 +219,7 @@ async fn compare_with_cluster(config: &Config) -> Result<usize> {
         Ok((layout, client)) => {
             check_extension(config, &layout.map)?;
             let node_count = layout.map.list_nodes().len();
-            if layout.map.epoch > config.map.epoch {
+            if node_count > config.nodes.len() {
                 eprintln!(
                     "warning: the cluster has grown to {node_count} nodes, which remain in it"
                 );

@@ -1,10 +1,12 @@
 //! Generates and edits the text of a configuration file.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use barrow_config::{DEFAULT_RPC_PORT, DEFAULT_S3_PORT, NodeConfig};
+use barrow_placement::ExpansionNumber;
 use toml_edit::{Array, DocumentMut, Item, Key, Table, TableLike, Value, value};
 
 pub const CLUSTER_SECRET_PATH: &str = "secrets/cluster.key";
@@ -91,6 +93,22 @@ pub fn append_nodes(document: &mut DocumentMut, nodes: &[NodeConfig]) {
         Item::ArrayOfTables(array) => array.extend(tables),
         _ => unreachable!("a valid configuration has a list of nodes"),
     }
+}
+
+/// Records that the expansions with `numbers` have added created sets.
+pub fn append_set_expansions(document: &mut DocumentMut, numbers: Range<ExpansionNumber>) {
+    for number in numbers {
+        let item = document["cluster"]["set_expansions"].or_insert(Array::new().into());
+        item.as_array_mut().expect("a valid configuration has a list").push(i64::from(number));
+    }
+}
+
+/// Adds `added_count` to `cluster.kept_spares`.
+pub fn raise_kept_spares(document: &mut DocumentMut, added_count: usize) -> Result<()> {
+    let current = document["cluster"].get("kept_spares").and_then(Item::as_integer);
+    let count = current.unwrap_or(0) + added_count as i64;
+    let setting = (added_count > 0).then(|| Setting::new("cluster", "kept_spares", count));
+    apply_settings(document, setting.as_slice())
 }
 
 /// Appends `paths` to the spares of the node with `index`.

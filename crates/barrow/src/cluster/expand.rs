@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use toml_edit::DocumentMut;
 
 use super::check::{check_extension, check_near_misses};
-use super::document::{append_nodes, append_spares};
+use super::document::{append_nodes, append_set_expansions, append_spares, raise_kept_spares};
 use super::files::{FileMode, read_file, write_file};
 use super::init::print_node_steps;
 use super::nodes::NodeArguments;
@@ -72,6 +72,7 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
 
     if !is_last_expansion(&config, &nodes) {
         check_settled(&config, &layout)?;
+        nodes.iter_mut().for_each(|node| node.expansion = layout.map.get_next_expansion());
         config = extend_config(&config, &nodes, is_local, arguments.accept_lower_tolerance)?;
         println!("Added {} nodes to {}.", nodes.len(), config.path.display());
         println!("{}", describe_layout(&config.map));
@@ -84,7 +85,9 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
     let first_node = NodeId((config.nodes.len() - nodes.len()) as u32);
     wait_for_join(&config, first_node, *arguments.timeout).await?;
     match arguments.as_spares {
-        true => println!("The nodes have joined, and their spares can take members."),
+        true => println!(
+            "The nodes have joined as spares. `barrow admin create-sets` forms sets from them."
+        ),
         false => println!("The nodes have joined, and their sets take new masters."),
     }
     Ok(())
@@ -136,7 +139,7 @@ fn has_joined(config: &Config, layout: &Layout) -> bool {
 fn check_settled(config: &Config, layout: &Layout) -> Result<()> {
     let path = config.path.display();
     ensure!(
-        layout.map.epoch <= config.map.epoch,
+        layout.map.list_nodes().len() <= config.nodes.len(),
         "{path} has {} nodes, but the cluster has grown to {}; use the file of its last expansion",
         config.nodes.len(),
         layout.map.list_nodes().len()
@@ -146,6 +149,10 @@ fn check_settled(config: &Config, layout: &Layout) -> Result<()> {
         "the nodes of expansion {} in {path} have not joined; `barrow cluster expand` with their \
          --hosts and --disks shows why",
         config.epochs.len() - 1
+    );
+    ensure!(
+        layout.pending_set_count == 0,
+        "the cluster is creating sets; wait with `barrow admin create-sets --wait`, or end that with --cancel"
     );
     Ok(())
 }
@@ -159,6 +166,10 @@ fn extend_config(
 ) -> Result<Config> {
     let mut document: DocumentMut = read_file(&config.path)?.parse()?;
     append_nodes(&mut document, nodes);
+    append_set_expansions(&mut document, config.map.get_next_expansion()..nodes[0].expansion);
+    // Spares that come with sets are meant to stay spares.
+    let nodes_with_sets = nodes.iter().filter(|node| !node.disks.is_empty());
+    raise_kept_spares(&mut document, nodes_with_sets.map(|node| node.spares.len()).sum())?;
     let text = document.to_string();
     let extended = Config::parse_text(&text, &config.path)?;
     check_near_misses(&extended, config.nodes.len())?;

@@ -8,7 +8,9 @@ use barrow_config::{Config, NodeConfig};
 use clap::Args;
 
 use super::check::check_near_misses;
-use super::document::{ADMIN_SECRET_PATH, Setting, apply_settings, create_document};
+use super::document::{
+    ADMIN_SECRET_PATH, Setting, apply_settings, create_document, raise_kept_spares,
+};
 use super::files::{CONFIG_FILE_NAME, FileMode, write_file, write_secrets};
 use super::name_list::{NameList, flatten_lists, parse_name_list};
 use super::nodes::NodeArguments;
@@ -46,6 +48,7 @@ pub fn initialize_cluster(arguments: InitArguments) -> Result<()> {
     let listen_address =
         if has_ipv6_host { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
     let mut document = create_document(&nodes, listen_address, !arguments.no_tls);
+    raise_kept_spares(&mut document, nodes.iter().map(|node| node.spares.len()).sum())?;
     apply_settings(&mut document, &arguments.settings)?;
     let text = document.to_string();
     let config = Config::parse_text(&text, &config_path)?;

@@ -83,7 +83,7 @@ async fn check_nodes(
 pub(super) async fn check_node_list(client: &AdminClient, config: &Config) -> Result<()> {
     let layout = client.call_cluster(&GetLayout).await?;
     ensure!(
-        layout.map.epoch <= config.map.epoch,
+        layout.map.list_nodes().len() <= config.nodes.len(),
         "{} lacks nodes of the cluster; use the file of its last expansion",
         config.path.display()
     );

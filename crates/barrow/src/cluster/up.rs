@@ -21,7 +21,9 @@ use tokio::process::{Child, Command};
 use tokio::time::sleep;
 use toml_edit::DocumentMut;
 
-use super::document::{Setting, append_spares, apply_settings, assign_ports, create_document};
+use super::document::{
+    Setting, append_spares, apply_settings, assign_ports, create_document, raise_kept_spares,
+};
 use super::files::{CONFIG_FILE_NAME, FileMode, read_file, write_file, write_secrets};
 use super::format::{has_opened, wait_for_disks};
 use super::tls_files::write_certificates;
@@ -159,6 +161,7 @@ fn add_spares(document: &mut DocumentMut, path: &Path, spare_count: usize) -> Re
         );
         let paths = (spares.len()..spare_count).map(|number| format!("{name}/spare{number}"));
         append_spares(document, index, paths);
+        raise_kept_spares(document, spare_count - spares.len())?;
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Spares that take over by themselves, and `barrow admin drain`.
 
 mod drains;
+mod new_sets;
 mod nodes;
 
 use std::time::Duration;

@@ -82,7 +82,7 @@ impl ConfigFile {
         self.scrub.validate_values()?;
         self.s3.validate_values()?;
         validate_access_keys(&self.access_keys)?;
-        validate_nodes(&self.nodes)
+        validate_nodes(&self.nodes, &self.cluster.set_expansions)
     }
 
     /// Returns the mean number of disks of a node that has not been removed, without spares. Every node
@@ -98,9 +98,13 @@ impl ConfigFile {
         let initial_nodes = list_layouts(groups.next().unwrap_or_default());
         let mut epochs = vec![Arc::new(ClusterMap::new(self.cluster.id, initial_nodes)?)];
         for nodes in groups {
-            let map = epochs[epochs.len() - 1].add_nodes(list_layouts(nodes));
-            epochs
-                .push(map.map_err(|error| ErrorKind::Expansion(nodes[0].expansion, error))?.into());
+            let number = nodes[0].expansion;
+            // Each skipped number has added a created set, and no node.
+            let skipped = (epochs.len()..number as usize).map(|_| Vec::new());
+            for layouts in skipped.chain([list_layouts(nodes)]) {
+                let map = epochs[epochs.len() - 1].add_nodes(layouts);
+                epochs.push(map.map_err(|error| ErrorKind::Expansion(number, error))?.into());
+            }
         }
         Ok(epochs)
     }

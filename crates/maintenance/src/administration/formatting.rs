@@ -157,16 +157,20 @@ impl Administration {
         Ok(known.get_highest_generation().generate_successor(set.read_clock().await?, random))
     }
 
-    /// Formats the `sets` of an expansion that is not active. All disks of a set must be open,
+    /// Formats the `sets` of an expansion that is not active. Each needs `required_count` open disks,
     /// unless it has data from an earlier attempt. A blank set gets the highest generation of the
     /// cluster, which retires its client.
-    pub async fn format_added_sets(&self, sets: &[SetClient]) -> Result<(), FormatError> {
+    pub async fn format_added_sets(
+        &self,
+        sets: &[SetClient],
+        required_count: usize,
+    ) -> Result<(), FormatError> {
         let mut open_counts = vec![0; sets.len()];
         loop {
             let (known, mut states) = self.read_format_states(sets, &open_counts).await;
             open_counts = states.iter().map(|(_, state)| state.blank.len()).collect();
             states.retain(|(_, state)| !state.has_data);
-            states.iter().try_for_each(|(set, state)| state.require_disks(set, SET_SIZE))?;
+            states.iter().try_for_each(|(set, state)| state.require_disks(set, required_count))?;
             let generation = known.get_highest_generation();
             let blank_sets = states.iter().filter(|(_, state)| state.formatted.is_empty());
             let outdated = blank_sets.map(|(set, _)| set).filter(|set| set.generation < generation);

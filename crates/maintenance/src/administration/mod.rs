@@ -1,6 +1,7 @@
 //! An operator's commands, which concern the whole cluster.
 
 pub(crate) mod configuration;
+mod expansion;
 pub(crate) mod faults;
 pub(crate) mod formatting;
 pub(crate) mod inspection;

@@ -1,21 +1,22 @@
 //! An operator's control of moves: drains, the removal of nodes, and the suspension of spares.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::MoveRecord;
 use barrow_protocol::reports::{NodeStatus, SpareState};
 use barrow_set_client::Retry;
-use barrow_types::version::Feature;
 use barrow_types::{DiskId, MoveCause, NodeId};
 use futures::future::join_all;
 
 use super::planner::Plan;
+use super::set_planner::SetObstacle;
 use super::survey::{Member, Survey};
 use crate::administration::Administration;
 
 /// How long a command plans again while other moves change the record, or a set checks its files.
-const PLANNING_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const PLANNING_TIMEOUT: Duration = Duration::from_secs(10);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +27,10 @@ pub enum MoveError {
     Refused { reasons: Vec<String> },
     #[error("nothing was removed, because {}", reasons.join("; "))]
     RemovalRefused { reasons: Vec<String> },
+    #[error("no set can be formed, because {0}")]
+    NoSet(SetObstacle),
+    #[error("sets are planned only while all nodes and spares answer; see `barrow admin status`")]
+    SurveyIncomplete,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -46,7 +51,7 @@ impl DrainSelection {
 impl Administration {
     /// Once this returns with `is_suspended`, only an operator's drain moves a member.
     pub async fn suspend_moves(&self, is_suspended: bool) -> Result<(), MoveError> {
-        self.check_move_feature()?;
+        self.check_move_feature().await?;
         self.change_move_record(|record| record.is_suspended = is_suspended).await?;
         Ok(())
     }
@@ -67,12 +72,20 @@ impl Administration {
         &self,
         create_plan: impl Fn(&Survey, &[NodeStatus]) -> Result<MoveRecord, MoveError>,
     ) -> Result<(), MoveError> {
-        self.check_move_feature()?;
+        self.check_move_feature().await?;
         let mut retry = Retry::new(&self.cluster.environment, "planning moves", PLANNING_TIMEOUT);
         loop {
             let (survey, statuses) = self.take_survey().await?;
-            let plan = create_plan(&survey, &statuses)?;
-            let reasons = self.list_needed_sources(&survey, &plan).await;
+            // The spares of a node that has just joined or started are about to be ready.
+            let plan = match create_plan(&survey, &statuses) {
+                Err(refusal) if survey.has_unexamined_spare() => {
+                    let pause = retry.wait_for_delay(RECHECK_INTERVAL, StoreError::Contended).await;
+                    pause.map_err(|_| refusal)?;
+                    continue;
+                }
+                result => result?,
+            };
+            let reasons = self.list_needed_sources(&survey, &statuses, &plan).await;
             if !reasons.is_empty() {
                 // The set may only be checking its files, or finishing a part.
                 let pause = retry.wait_for_delay(RECHECK_INTERVAL, StoreError::Contended).await;
@@ -86,10 +99,22 @@ impl Administration {
         }
     }
 
-    /// Describes the moves of `plan` that the mover would not make either, because data needs their sources.
-    async fn list_needed_sources(&self, survey: &Survey, plan: &MoveRecord) -> Vec<String> {
+    /// Describes the moves of `plan` that the mover would not make either, because their sources
+    /// still serve other nodes, or data needs them.
+    async fn list_needed_sources(
+        &self,
+        survey: &Survey,
+        statuses: &[NodeStatus],
+        plan: &MoveRecord,
+    ) -> Vec<String> {
         let has_moved =
             |member: &&Member| survey.map.resolve_role(member.disk, &plan.membership).is_none();
+        let sources = survey.list_members().filter(has_moved).map(|member| member.disk.node);
+        let silent_nodes = &BTreeSet::from_iter(sources) & &survey.silent_nodes;
+        if !silent_nodes.is_empty() && !self.confirm_silence(&silent_nodes, statuses).await {
+            let own_name = &survey.map.get_node(self.cluster.node).name;
+            return vec![format!("{own_name} cannot reach a node that other nodes reach")];
+        }
         let checks = survey.list_members().filter(has_moved).map(async |member| {
             let name = survey.map.get_disk_name(member.disk);
             (!self.are_parts_readable_without(member.role.set, survey.select_absent_members(member)).await).then(|| {
@@ -104,7 +129,7 @@ impl Administration {
 
     /// Ends the drains of `selection` that are not committed, and lets its nodes take members again.
     pub async fn cancel_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
-        self.check_move_feature()?;
+        self.check_move_feature().await?;
         let cancel = |record: &mut MoveRecord| {
             record.drains.retain(|&source, _| !selection.contains_disk(source));
             let MoveRecord { drained_nodes, removed_nodes, .. } = record;
@@ -115,9 +140,8 @@ impl Administration {
         Ok(())
     }
 
-    fn check_move_feature(&self) -> Result<(), MoveError> {
-        let has_feature = self.cluster.versions.has_feature(Feature::MEMBER_MOVES);
-        has_feature.then_some(()).ok_or(MoveError::UpgradeUnfinished)
+    pub(super) async fn check_move_feature(&self) -> Result<(), MoveError> {
+        self.can_move_members().await?.then_some(()).ok_or(MoveError::UpgradeUnfinished)
     }
 }
 
@@ -137,9 +161,13 @@ fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord
         format!("{name} has no member, but can get one as a spare; unmount it, or drain its node")
     };
     let mut reasons = Vec::from_iter(selection.disks.iter().filter(is_spare).map(describe_spare));
+    for disk in survey.list_joining_disks().filter(|&disk| selection.contains_disk(disk)) {
+        let name = survey.map.get_disk_name(disk);
+        reasons.push(format!("{name} is joining a new set; repeat the command after that"));
+    }
     for member in survey.list_members().filter(|member| selection.contains_disk(member.disk)) {
         let result = plan.plan_move(member, MoveCause::Drain).and_then(|planned| {
-            if member.is_out_of_service() && !member.serves_reads() {
+            if member.is_unreadable() {
                 return plan.check_peers(member).map(|()| plan.record.commit_move(planned));
             }
             plan.record.drains.insert(member.disk, planned);
@@ -161,8 +189,9 @@ fn plan_removal(
     let Survey { map, record, .. } = survey;
     let find_obstacle = |&node: &NodeId| {
         let mut departures =
-            record.membership.list_moves().filter(|entry| entry.source.node == node);
-        let reason = if survey.list_members().any(|member| member.disk.node == node) {
+            record.membership.list_departures().filter(|entry| entry.source.node == node);
+        let members = survey.list_members().map(|member| member.disk);
+        let reason = if members.chain(survey.list_joining_disks()).any(|disk| disk.node == node) {
             "still has members; drain it first"
         } else if record.drains.values().any(|drain| drain.target.node == node) {
             "is the target of a drain; drain it first"

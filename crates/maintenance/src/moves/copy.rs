@@ -6,16 +6,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_disk::{Disk, DiskError};
+use barrow_disk::DiskError;
 use barrow_erasure::PartLayout;
 use barrow_protocol::messages::{ListOldFiles, ListOldUploads, OldDisk};
 use barrow_protocol::records::PlannedMove;
 use barrow_protocol::reports::CopyProgress;
 use barrow_replica::{CopyError, DiskSlot, ShardCopier};
-use barrow_set_client::{CallError, SetClient};
+use barrow_set_client::CallError;
 use barrow_types::{PartInfo, UploadRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::maintained::MaintainedReplica;
@@ -23,14 +24,21 @@ use crate::maintained::MaintainedReplica;
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// What the source stores during a pass this short is left to the target's repair.
 const SHORT_PASS_DURATION: Duration = Duration::from_secs(5);
-/// Enough to keep the source reading while the target writes and fsyncs.
-const SHARD_CONCURRENCY: usize = 8;
+/// The shards between their read and their commit. A hard disk commits them in groups, and the source
+/// must not wait for that.
+const MAX_PIPELINE_BYTES: u64 = 256 << 20;
+const MAX_PIPELINE_SHARD_COUNT: usize = 128;
+/// The drains to one node divide this memory, but each gets at least [`MIN_PIPELINE_BYTES`].
+const NODE_PIPELINE_BYTES: u64 = 1 << 30;
+const MIN_PIPELINE_BYTES: u64 = 32 << 20;
 const LISTING_CONCURRENCY: usize = 4;
 
 pub(super) struct DrainCopy<'a> {
     slot: &'a DiskSlot<MaintainedReplica>,
     copier: ShardCopier<'a>,
     drain: PlannedMove,
+    /// Has one permit for each free byte of the pipeline.
+    pipeline: Semaphore,
     progress: Mutex<CopyProgress>,
     /// The published uploads that an earlier pass has copied. They get no further shards.
     finished_uploads: Mutex<BTreeSet<UploadRef>>,
@@ -43,14 +51,17 @@ struct MissingShards {
 }
 
 impl<'a> DrainCopy<'a> {
+    /// `node_drain_count` is the number of drains whose targets are on this node.
     pub fn new(
         slot: &'a DiskSlot<MaintainedReplica>,
-        set: &'a SetClient,
-        disk: &'a Disk,
+        copier: ShardCopier<'a>,
         drain: PlannedMove,
+        node_drain_count: usize,
     ) -> Self {
-        let copier = ShardCopier { set, member: drain.role.member, disk };
-        Self { slot, copier, drain, progress: Mutex::default(), finished_uploads: Mutex::default() }
+        let share = NODE_PIPELINE_BYTES / node_drain_count.max(1) as u64;
+        let pipeline = Semaphore::new(share.clamp(MIN_PIPELINE_BYTES, MAX_PIPELINE_BYTES) as usize);
+        let (progress, finished_uploads) = Default::default();
+        Self { slot, copier, drain, pipeline, progress, finished_uploads }
     }
 
     /// Keeps the target's files up to date. Returns only if the target fails.
@@ -66,14 +77,20 @@ impl<'a> DrainCopy<'a> {
                     let is_short = started_at.elapsed() < SHORT_PASS_DURATION;
                     previous_bytes = pass_bytes;
                     self.update_progress(|progress| {
-                        progress.completed_fraction = 1.0;
+                        (progress.completed_fraction, progress.has_timed_out) = (1.0, false);
                         progress.is_finished |= is_short || !is_shrinking;
                     });
                     None
                 }
                 Err(CopyError::Target(error)) => return error,
                 Err(error) => {
-                    self.update_progress(|progress| progress.is_finished = false);
+                    let has_timed_out = matches!(
+                        error,
+                        CopyError::Source(CallError::Timeout | CallError::Disk(DiskError::Stalled))
+                    );
+                    self.update_progress(|progress| {
+                        (progress.is_finished, progress.has_timed_out) = (false, has_timed_out);
+                    });
                     Some(error.to_string())
                 }
             };
@@ -99,7 +116,7 @@ impl<'a> DrainCopy<'a> {
             Vec::from_iter(missing.parts.into_iter().map(|part| (missing.upload, part)))
         });
         let copy_shard = |(upload, part)| self.copy_shard(source, upload, part, started_at);
-        flatten_lists(shards).try_for_each_concurrent(SHARD_CONCURRENCY, copy_shard).await?;
+        flatten_lists(shards).try_for_each_concurrent(MAX_PIPELINE_SHARD_COUNT, copy_shard).await?;
         self.finished_uploads.lock().extend(published.into_inner());
         Ok(())
     }
@@ -141,6 +158,7 @@ impl<'a> DrainCopy<'a> {
         pass_started_at: Instant,
     ) -> Result<(), CopyError> {
         let length = PartLayout::new(part.size).get_shard_length();
+        let _permits = self.pipeline.acquire_many(length.min(MIN_PIPELINE_BYTES) as u32).await;
         let result = self.copier.copy_shard(source, upload, part).await;
         let copied_bytes = skip_damage(result.map(|()| length))?;
         // Register ids are hashes, so a pass finds the uploads evenly spread over them.
@@ -148,10 +166,12 @@ impl<'a> DrainCopy<'a> {
         let fraction = (f64::from(u16::from_be_bytes([high, low])) + 1.0) / 65536.0;
         let remaining = pass_started_at.elapsed().as_secs_f64() * (1.0 - fraction) / fraction;
         self.update_progress(|progress| {
+            progress.has_timed_out = false;
             progress.copied_bytes += copied_bytes;
             progress.completed_fraction = progress.completed_fraction.max(fraction);
             progress.remaining_seconds = Some(remaining as u64);
         });
+        self.slot.update_spare_status(|status| status.error = None);
         Ok(())
     }
 }

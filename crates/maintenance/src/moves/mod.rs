@@ -6,6 +6,8 @@
 //! | `planner` | | Chooses the spare for a member, without I/O |
 //! | `mover` | One node of set 0 | Times the outages, and commits moves |
 //! | `commands` | Any node | `drain`, `remove-node`, and the suspension of automatic moves |
+//! | `set_planner` | | Chooses the disks of new sets, without I/O |
+//! | `set_creation` | The mover's node | Adds a set of spares to the map |
 //! | `former_disks` | Any node | Tells whether vacated disks may restore a lost object |
 //! | `report` | Any node | The moves in `barrow admin status` |
 //! | `spare` | Each disk without a member | Checks, fills or erases the disk |
@@ -19,5 +21,7 @@ pub(crate) mod former_disks;
 mod mover;
 mod planner;
 mod report;
+mod set_creation;
+mod set_planner;
 mod spare;
 mod survey;

@@ -11,11 +11,11 @@ use std::time::Duration;
 use barrow_placement::Fit;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::{ProbeAbsentNodes, SurveyNode};
+use barrow_protocol::messages::SurveyNode;
 use barrow_protocol::records::{DECIDING_SET, PlannedMove};
 use barrow_protocol::reports::NodeStatus;
 use barrow_types::version::Feature;
-use barrow_types::{DiskId, MoveCause, NodeId, Role, SET_SIZE, mark_rare_branch};
+use barrow_types::{DiskId, MoveCause, Role, SET_SIZE, mark_rare_branch};
 use futures::future::join_all;
 use metrics::gauge;
 use tokio::time::{Instant, sleep};
@@ -29,7 +29,10 @@ const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 /// A disk reports an error for this long, so one error alone must not reach the delay.
 const ERROR_RETENTION: Duration = Duration::from_mins(1);
 
-/// A state of a member that leads to a move once it has lasted for `repair.spare_delay`.
+/// The rate of a disk swings, and a copy that ends within this time needs no rebuild.
+const SLOW_SOURCE_DELAY: Duration = Duration::from_secs(20);
+
+/// A state of a member that leads to a move once it has lasted, usually for `repair.spare_delay`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Condition {
     OutOfService,
@@ -39,6 +42,8 @@ enum Condition {
     Concentrated,
     /// The target of its drain cannot take it.
     TargetUnusable,
+    /// It is being drained, and a rebuild would be faster than the copy.
+    SlowSource,
 }
 
 /// For how long each condition has been seen without interruption.
@@ -89,6 +94,10 @@ fn list_conditions(survey: &Survey) -> BTreeSet<(DiskId, Condition)> {
                 Condition::TargetUnusable,
                 drain.is_some_and(|drain| !plan.is_target_usable(member, drain.target)),
             ),
+            (
+                Condition::SlowSource,
+                drain.is_some_and(|drain| survey.is_slow_source(member, drain.target)),
+            ),
         ];
         let present = states.into_iter().filter(|&(_, is_present)| is_present);
         conditions.extend(present.map(|(condition, _)| (member.disk, condition)));
@@ -101,6 +110,7 @@ fn list_conditions(survey: &Survey) -> BTreeSet<(DiskId, Condition)> {
 struct SpareGauges {
     spare_count: usize,
     ready_count: usize,
+    reserved_count: usize,
     /// The members that are still out of service after `repair.spare_delay`.
     waiting_count: usize,
     is_suspended: bool,
@@ -110,6 +120,7 @@ impl SpareGauges {
     fn export_gauges(&self) {
         gauge!("barrow_spares").set(self.spare_count as f64);
         gauge!("barrow_spares_ready").set(self.ready_count as f64);
+        gauge!("barrow_spares_reserved").set(self.reserved_count as f64);
         gauge!("barrow_members_without_spare").set(self.waiting_count as f64);
         gauge!("barrow_spares_suspended").set(f64::from(self.is_suspended));
     }
@@ -138,7 +149,8 @@ impl<'a> Pass<'a> {
         });
         let has_silent_node =
             outages.iter().any(|member| self.survey.silent_nodes.contains(&member.disk.node));
-        let is_silence_confirmed = has_silent_node && self.confirm_silence().await;
+        let is_silence_confirmed = has_silent_node
+            && self.administration.confirm_silence(&self.survey.silent_nodes, self.nodes).await;
         outages.retain(|member| {
             (is_silence_confirmed || !self.survey.silent_nodes.contains(&member.disk.node))
                 && self.plan.plan_takeover(member).is_ok()
@@ -168,27 +180,21 @@ impl<'a> Pass<'a> {
         join_all(members.into_iter().map(check_member)).await.into_iter().flatten().collect()
     }
 
-    /// Returns whether no other node reaches a silent one. This node may be the one that is cut off.
-    async fn confirm_silence(&self) -> bool {
-        let call = &ProbeAbsentNodes(self.survey.silent_nodes.iter().copied().collect());
-        let is_answering = |node: &NodeId| self.nodes[node.0 as usize].error.is_none();
-        let witnesses = self.survey.map.list_nodes().filter(is_answering);
-        let reports = witnesses.map(|node| self.administration.cluster.call_node(node, call));
-        join_all(reports).await.iter().flatten().all(|report| !report.has_reply)
-    }
-
-    /// Commits at most one drain of each set whose copy has finished, and replaces unusable targets.
+    /// Commits at most one drain of each set whose copy has finished or is too slow, and replaces unusable targets.
     async fn advance_drains(&mut self) {
         let mut finished = Vec::new();
         for drain in self.plan.record.drains.clone().into_values() {
             let Some(member) = self.survey.find_member(drain.source) else { continue };
-            if self.plan.record.is_suspended && drain.cause != MoveCause::Drain {
+            if self.plan.record.is_suspended && !drain.cause.is_requested() {
                 continue;
             }
             if self.timers.has_lasted(member, Condition::TargetUnusable, self.delay)
                 || self.plan.record.drained_nodes.contains(&drain.target.node)
             {
-                if let Ok(planned) = self.plan.plan_move(member, drain.cause) {
+                if drain.cause == MoveCause::NewSet {
+                    // The plan of the sets decides whether this disk is still the one to free.
+                    self.plan.record.drains.remove(&drain.source);
+                } else if let Ok(planned) = self.plan.plan_move(member, drain.cause) {
                     self.plan.record.drains.insert(drain.source, planned);
                 }
             } else if self.is_ready_to_commit(member, &drain) {
@@ -213,7 +219,8 @@ impl<'a> Pass<'a> {
             peer.role.epoch > 0 && peer.is_refilling() && !is_blocked
         };
         let surveyed_epoch = self.survey.record.membership.get_set_epoch(set);
-        copy.is_some_and(|copy| copy.is_finished)
+        (copy.is_some_and(|copy| copy.is_finished)
+            || self.timers.has_lasted(member, Condition::SlowSource, SLOW_SOURCE_DELAY))
             && self.plan.is_target_usable(member, drain.target)
             && self.plan.rate_current_fit(member, drain.target) != Fit::Unacceptable
             && self.plan.check_peers(member).is_ok()
@@ -299,6 +306,7 @@ impl Administration {
         pass.add_takeovers().await;
         pass.advance_drains().await;
         pass.add_automatic_drains();
+        pass.plan.advance_set_request(self.cluster.count_active_expansions());
 
         let is_waiting = |member: &&Member| {
             timers.has_lasted(member, Condition::OutOfService, delay)
@@ -307,6 +315,7 @@ impl Administration {
         let gauges = SpareGauges {
             spare_count: self.count_spares(survey),
             ready_count: pass.plan.list_free_spares().count(),
+            reserved_count: pass.plan.count_reserved_spares(),
             waiting_count: survey.list_members().filter(is_waiting).count(),
             is_suspended: survey.record.is_suspended,
         };

@@ -1,12 +1,12 @@
 //! Chooses the spare for a member. It does no I/O, so status can show what the mover would do.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::cmp::Reverse;
 
 use barrow_placement::Fit;
-use barrow_protocol::records::{MoveRecord, PlannedMove};
+use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove};
 use barrow_protocol::reports::{Obstacle, SpareState};
 use barrow_set_client::compute_median;
 use barrow_types::{DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
@@ -17,9 +17,15 @@ use super::survey::{Member, Survey};
 /// could otherwise take them all.
 const RESERVE_DIVISOR: usize = 8;
 
+/// Returns whether a disk of `size` would noticeably reduce the capacity of a set whose disks have
+/// `usual_size`. Status calls a disk small below the same share.
+pub(super) fn is_smaller(size: u64, usual_size: u64) -> bool {
+    size < usual_size / 10 * 9
+}
+
 /// The next value of the move record. Each decision sees the earlier ones.
 pub(super) struct Plan<'a> {
-    survey: &'a Survey,
+    pub survey: &'a Survey,
     pub record: MoveRecord,
 }
 
@@ -68,7 +74,9 @@ impl<'a> Plan<'a> {
         // An operator's drain still keeps the source from becoming a spare.
         let is_drained = drain.is_some_and(|drain| drain.cause == MoveCause::Drain);
         let planned = self.plan_move(member, if is_drained { MoveCause::Drain } else { cause })?;
+        // All later moves depend on the deciding set.
         let is_urgent = planned.cause != MoveCause::NodeOutage
+            || member.role.set == DECIDING_SET
             || self.survey.count_working_peers(member) < SET_SIZE - 1;
         if !is_urgent && drain.is_none() {
             self.check_reserve()?;
@@ -109,8 +117,27 @@ impl<'a> Plan<'a> {
         let ready = self.survey.spares.iter().filter(|(_, spare)| spare.state == SpareState::Ready);
         ready.map(|(&disk, _)| disk).filter(|&disk| {
             self.survey.map.resolve_role(disk, &self.record.membership).is_none()
-                && self.record.find_reservation(disk).is_none()
+                && !self.record.is_reserved(disk)
                 && !self.record.drained_nodes.contains(&disk.node)
+        })
+    }
+
+    /// Counts the disks without a member that an operator's command has taken from the ready spares:
+    /// the targets of drains, and the disks that are on their way into a new set.
+    pub fn count_reserved_spares(&self) -> usize {
+        let targets = self.record.drains.values().filter(|drain| drain.cause.is_requested());
+        let freed = self.list_freed_disks();
+        targets.count() + freed.count() + self.record.reserved_set.iter().len() * SET_SIZE
+    }
+
+    /// Returns the disks whose members have left for the sake of a new set, and that are not empty yet.
+    pub fn list_freed_disks(&self) -> impl Iterator<Item = DiskId> {
+        let departures = self.record.membership.list_departures();
+        let sources =
+            departures.filter(|entry| entry.cause == MoveCause::NewSet).map(|entry| entry.source);
+        sources.filter(|disk| {
+            let state = self.survey.spares.get(disk).map(|spare| spare.state);
+            matches!(state, Some(SpareState::Vacated | SpareState::Erasing))
         })
     }
 
@@ -136,11 +163,9 @@ impl<'a> Plan<'a> {
     }
 
     fn choose_spare(&self, member: &Member) -> Result<DiskId, Obstacle> {
-        let peers = self.survey.list_peers(member).filter_map(|peer| peer.status.as_ref());
-        let peers = peers.filter(|peer| peer.total_bytes > 0);
-        let used_sizes = peers.clone().map(|peer| peer.total_bytes - peer.available_bytes);
-        let used_bytes = compute_median(used_sizes).unwrap_or(0);
-        let usual_bytes = compute_median(peers.map(|peer| peer.total_bytes)).unwrap_or(0);
+        let peers = self.survey.list_peers(member).filter(|peer| peer.get_total_bytes() > 0);
+        let used_bytes = compute_median(peers.clone().map(Member::get_used_bytes)).unwrap_or(0);
+        let usual_bytes = compute_median(peers.map(Member::get_total_bytes)).unwrap_or(0);
         let get_size = |disk: DiskId| self.survey.spares[&disk].total_bytes;
 
         let free_spares: Vec<_> = self.list_free_spares().collect();
@@ -151,8 +176,7 @@ impl<'a> Plan<'a> {
             let free_count = free_spares.iter().filter(|spare| spare.node == disk.node).count();
             (
                 rate_fit(disk),
-                // Status calls a disk small below the same share.
-                get_size(disk) < usual_bytes / 10 * 9,
+                is_smaller(get_size(disk), usual_bytes),
                 concentration.on_node,
                 // A node that refills several disks shares its link among them.
                 self.count_refills(disk.node),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use barrow_placement::{ClusterMap, Fit};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove};
+use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove, SetRequest};
 use barrow_protocol::reports::{
     Departure, DrainStatus, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
@@ -15,6 +15,8 @@ use barrow_types::{Membership, Move, READ_QUORUM, WRITE_QUORUM};
 use tokio::time::timeout;
 
 use super::planner::Plan;
+use super::set_creation::count_forming_sets;
+use super::set_planner::plan_sets;
 use super::survey::{Member, Survey};
 use crate::administration::Administration;
 
@@ -24,14 +26,24 @@ const REPORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 impl Administration {
     /// Learns of every move that was committed before the call, and returns the record.
     pub(crate) async fn refresh_moves(&self) -> Result<MoveRecord, StoreError> {
-        match self.cluster.versions.has_feature(Feature::MEMBER_MOVES) {
+        match self.can_move_members().await? {
             true => self.read_move_record().await,
             false => Ok(MoveRecord::default()),
         }
     }
 
+    /// Returns whether the cluster version permits moves.
+    pub(super) async fn can_move_members(&self) -> Result<bool, StoreError> {
+        let has_feature = || self.cluster.versions.has_feature(Feature::MEMBER_MOVES);
+        if !has_feature() {
+            // A node that has just started learns the version from its labels and its peers.
+            self.cluster.refresh_map().await?;
+        }
+        Ok(has_feature())
+    }
+
     /// Like [`Self::refresh_moves`]. Returns `None` if the deciding set does not answer promptly.
-    pub(crate) async fn attempt_move_refresh(&self) -> Option<MoveRecord> {
+    pub async fn attempt_move_refresh(&self) -> Option<MoveRecord> {
         timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await.ok()?.ok()
     }
 
@@ -68,17 +80,31 @@ impl Administration {
                 && plan.rate_current_fit(member, member.disk) != Fit::KeepsTolerance
         };
         let concentrated = survey.list_members().filter(is_concentrated);
-        let moves = record.membership.list_moves();
+        let moves = record.membership.list_departures();
         let moves = moves.filter(|entry| !record.removed_nodes.contains(&entry.source.node));
         let drained_nodes = map.list_nodes().filter(|node| {
             record.drained_nodes.contains(node) && !record.removed_nodes.contains(node)
         });
+        let active_set_count = self.cluster.count_active_sets().min(sets.len());
+        let unreserved = SetRequest {
+            set_count: record
+                .set_request
+                .set_count
+                .saturating_sub(record.reserved_set.iter().len()),
+            ..record.set_request
+        };
+        let set_obstacle = (unreserved.set_count > 0 && survey.is_complete())
+            .then(|| plan_sets(&plan, unreserved).obstacle);
         MoveStatus {
+            pending_set_count: record.set_request.set_count
+                + count_forming_sets(&record.membership, active_set_count),
+            set_obstacle: set_obstacle.flatten().map(|obstacle| obstacle.to_string()),
             is_current: current.is_some(),
             is_suspended: record.is_suspended,
             spare_delay_seconds: self.cluster.config.repair.spare_delay.as_secs(),
             spare_count: self.count_spares(survey),
             ready_spare_count: plan.list_free_spares().count(),
+            reserved_spare_count: plan.count_reserved_spares(),
             takeovers: list_takeovers(survey, sets),
             drains: record.drains.values().map(|drain| describe_drain(survey, drain)).collect(),
             drained_nodes: drained_nodes.map(|node| map.get_node(node).name.clone()).collect(),
@@ -129,11 +155,9 @@ fn describe_drain(survey: &Survey, drain: &PlannedMove) -> DrainStatus {
     }
 }
 
-/// Returns `None` if the source of `entry` has had a member since.
 fn describe_departure(survey: &Survey, entry: &Move) -> Option<Departure> {
-    let latest = survey.record.membership.find_disk_move(entry.source);
     let member = survey.sets.get(entry.set.0 as usize)?.get(entry.member)?;
-    (latest == Some(entry)).then(|| Departure {
+    Some(Departure {
         disk: survey.map.get_disk_name(entry.source),
         set: entry.set.0,
         target: survey.map.get_disk_name(member.disk),

@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use barrow_disk::{DiskState, Label, SpareMarker, VolumeContents};
-use barrow_protocol::records::PlannedMove;
+use barrow_protocol::records::{MoveRecord, PlannedMove};
 use barrow_protocol::reports::{SpareState, SpareStatus};
-use barrow_replica::{ClosedDisk, DiskSlot};
+use barrow_replica::{ClosedDisk, DiskSlot, ShardCopier, SourceReads};
 use barrow_types::{Move, mark_rare_branch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,11 +26,14 @@ struct Spare<'a> {
     administration: &'a Administration,
     slot: &'a DiskSlot<MaintainedReplica>,
     probed_at: Option<Instant>,
+    /// The pause after the next verdict that does not release a vacated disk.
+    release_interval: Duration,
 }
 
 impl Administration {
     pub async fn run_spare(&self, slot: &DiskSlot<MaintainedReplica>) -> Infallible {
-        let mut spare = Spare { administration: self, slot, probed_at: None };
+        let mut spare =
+            Spare { administration: self, slot, probed_at: None, release_interval: CHECK_INTERVAL };
         loop {
             if let Err(ClosedDisk { state, reason, .. }) = spare.run_step().await {
                 let state = match state {
@@ -90,6 +93,7 @@ impl Spare<'_> {
         let expected = drain.map(|drain| SpareMarker::Copy(drain.role.set, drain.role.member));
         match (marker, drain) {
             (Some(_), Some(drain)) if marker == expected => self.receive_copy(drain).await,
+            (Some(SpareMarker::Copy(..)), _) if !self.is_record_current(&record).await => Ok(()),
             (Some(_), _) => {
                 self.publish_state(SpareState::Erasing, None);
                 Ok(io.erase_marked_files().await?)
@@ -101,6 +105,15 @@ impl Spare<'_> {
                 self.receive_copy(drain).await
             }
         }
+    }
+
+    /// A delayed survey may have brought an earlier record, for which no copy must be erased.
+    async fn is_record_current(&self, record: &MoveRecord) -> bool {
+        let current = self.administration.read_move_record().await;
+        current.is_ok_and(|current| {
+            current.find_reservation(self.slot.id) == record.find_reservation(self.slot.id)
+                && self.slot.get_role().is_none()
+        })
     }
 
     async fn check_empty_disk(&mut self) -> Result<(), ClosedDisk> {
@@ -134,7 +147,11 @@ impl Spare<'_> {
             }
             Ok(())
         };
-        let copy = DrainCopy::new(self.slot, &set, &disk, drain);
+        let record = cluster.get_known_move_record().unwrap_or_default();
+        let node_drains = record.drains.values().filter(|other| other.target.node == cluster.node);
+        let reads = &SourceReads::default();
+        let copier = ShardCopier { set: &set, member: drain.role.member, disk: &disk, reads };
+        let copy = DrainCopy::new(self.slot, copier, drain, node_drains.count());
         let result = tokio::select! {
             biased;
             result = watch_disk => result,
@@ -146,7 +163,7 @@ impl Spare<'_> {
     }
 
     /// Keeps the files of a member that has left this disk, at least until 12 others hold everything.
-    async fn release_when_unneeded(&self, label: Label) -> Result<(), ClosedDisk> {
+    async fn release_when_unneeded(&mut self, label: Label) -> Result<(), ClosedDisk> {
         let cluster = &self.administration.cluster;
         let (set_id, member) = self.slot.read_position(&label)?;
         let departure = cluster.get_membership().find_disk_move(self.slot.id).copied();
@@ -178,7 +195,9 @@ impl Spare<'_> {
             tracing::warn!(disk, set = set_id.0, "erasing a disk whose member has moved");
             self.slot.get_io().release_disk(label).await?;
         } else {
-            sleep(cluster.config.repair.spare_delay.min(MAX_RELEASE_INTERVAL)).await;
+            sleep(self.release_interval).await;
+            let max_interval = cluster.config.repair.spare_delay.min(MAX_RELEASE_INTERVAL);
+            self.release_interval = max_interval.min(self.release_interval * 5 / 4);
         }
         Ok(())
     }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::SurveyNode;
+use barrow_protocol::messages::{ProbeAbsentNodes, SurveyNode};
 use barrow_protocol::records::{DECIDING_SET, MOVES_REGISTER, MoveRecord};
-use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareStatus};
+use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareState, SpareStatus};
 use barrow_runtime::audit_layout_change;
-use barrow_set_client::CallError;
-use barrow_types::{DiskId, MemberSet, Move, NodeId, Role, SetId};
+use barrow_set_client::{CallError, compute_median};
+use barrow_types::{DiskId, MemberSet, Move, NodeId, READ_QUORUM, Role, SetId};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -33,6 +33,15 @@ impl Member {
         self.status.as_ref().is_some_and(DiskStatus::is_working)
     }
 
+    /// Returns 0 if the disk does not report its size.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.status.as_ref().map_or(0, |disk| disk.total_bytes)
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.status.as_ref().map_or(0, |disk| disk.total_bytes.saturating_sub(disk.available_bytes))
+    }
+
     pub fn has_recent_errors(&self) -> bool {
         self.status.as_ref().is_some_and(|disk| disk.has_recent_errors)
     }
@@ -45,6 +54,12 @@ impl Member {
                 && !disk.is_stalled;
             !disk.is_working() && !is_catching_up && !disk.is_full
         })
+    }
+
+    /// Returns whether a drain cannot expect to copy anything from the disk.
+    pub fn is_unreadable(&self) -> bool {
+        let is_opening = self.status.as_ref().is_some_and(|disk| disk.state == DiskState::Opening);
+        self.is_out_of_service() && !self.serves_reads() && !is_opening
     }
 
     /// Returns whether a move takes a disk from the set that its reads can still use.
@@ -118,6 +133,23 @@ impl Survey {
         }
     }
 
+    /// Returns whether every node with a member has answered, and has examined its spares.
+    pub fn is_complete(&self) -> bool {
+        self.silent_nodes.is_empty() && !self.has_unexamined_spare()
+    }
+
+    pub fn has_unexamined_spare(&self) -> bool {
+        self.spares.values().any(|spare| spare.state == SpareState::Opening)
+    }
+
+    /// Returns the disks of a created set that the map still lacks.
+    pub fn list_joining_disks(&self) -> impl Iterator<Item = DiskId> {
+        let reserved = self.record.reserved_set.iter().flat_map(|reserved| reserved.disks);
+        let moves = self.record.membership.list_moves();
+        let unlisted = moves.filter(|entry| entry.set >= self.map.get_next_set());
+        reserved.chain(unlisted.map(|entry| entry.target))
+    }
+
     pub fn list_members(&self) -> impl Iterator<Item = &Member> {
         self.sets.iter().flatten()
     }
@@ -136,6 +168,22 @@ impl Survey {
 
     pub fn count_working_peers(&self, member: &Member) -> usize {
         self.list_peers(member).filter(|peer| peer.is_working()).count()
+    }
+
+    /// Returns whether the disk of `member` is so slow that a rebuild is faster than the copy to
+    /// `target`, although it reads 8 times as much.
+    pub fn is_slow_source(&self, member: &Member, target: DiskId) -> bool {
+        let copy = self.spares.get(&target).and_then(|spare| spare.copy);
+        if member.status.is_some() && copy.is_some_and(|copy| copy.has_timed_out) {
+            return true;
+        }
+        let peers = self.list_peers(member).filter_map(|peer| peer.status.as_ref());
+        let rates =
+            peers.filter_map(|peer| peer.read_bytes_per_second.or(peer.write_bytes_per_second));
+        let own_rate = member.status.as_ref().and_then(|disk| disk.read_bytes_per_second);
+        own_rate
+            .zip(compute_median(rates))
+            .is_some_and(|(own, usual)| own < usual / READ_QUORUM as u64)
     }
 
     pub fn find_member(&self, disk: DiskId) -> Option<&Member> {
@@ -224,6 +272,20 @@ impl Administration {
         survey.pending_sets =
             survey.map.list_sets().filter(|&set| retirements.is_pending(set)).collect();
         Ok((survey, nodes))
+    }
+
+    /// Returns whether no other node reaches any of `silent_nodes`. This node may be the one that is
+    /// cut off. `statuses` are those of the survey.
+    pub(super) async fn confirm_silence(
+        &self,
+        silent_nodes: &BTreeSet<NodeId>,
+        statuses: &[NodeStatus],
+    ) -> bool {
+        let call = &ProbeAbsentNodes(silent_nodes.iter().copied().collect());
+        let witnesses =
+            (0..).map(NodeId).zip(statuses).filter(|(_, status)| status.error.is_none());
+        let reports = witnesses.map(|(node, _)| self.cluster.call_node(node, call));
+        join_all(reports).await.iter().flatten().all(|report| !report.has_reply)
     }
 
     async fn survey_nodes(&self, map: &ClusterMap, record: &MoveRecord) -> Vec<NodeStatus> {

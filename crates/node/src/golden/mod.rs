@@ -35,6 +35,7 @@ use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 
 use self::sampler::create_samples;
+use crate::moves_file::StoredMoves;
 use crate::router::RouteTable;
 use crate::routes::add_routes;
 
@@ -144,6 +145,7 @@ fn formats_match_the_golden_file() {
     digests.add_file::<Manifest>();
     digests.add_file::<ScrubProgress>();
     digests.add_file::<ShardFooter>();
+    digests.add_file::<StoredMoves>();
     digests.add_file::<UndecodableRecord>();
 
     digests.add_register::<AccessKeyRecord>();

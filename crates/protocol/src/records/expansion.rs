@@ -54,9 +54,10 @@ impl ExpansionRecord {
         RegisterId(id)
     }
 
-    /// Replaces any proposal that is not listed.
+    /// Replaces a proposal of nodes that is not listed. The proposal of a created set is final,
+    /// because moves may already have given disks to the id of that set.
     pub fn propose_expansion(&mut self, expansion: &Expansion) {
-        if self.phase == ExpansionPhase::Decided {
+        if self.phase == ExpansionPhase::Decided && !self.expansion.is_created_set() {
             self.expansion.clone_from(expansion);
         }
         self.merge_record(&Self { phase: ExpansionPhase::Decided, expansion: expansion.clone() });

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_consensus::IndexEntry;
+use barrow_placement::ExpansionNumber;
 use barrow_types::encoding::Versioned;
-use barrow_types::{DiskId, Membership, MoveCause, NodeId, RegisterId, Role};
+use barrow_types::{DiskId, Membership, MoveCause, NodeId, RegisterId, Role, SET_SIZE, SetId};
 use serde::{Deserialize, Serialize};
 
 use super::register::RegisterRecord;
@@ -25,6 +26,22 @@ pub struct PlannedMove {
     pub cause: MoveCause,
 }
 
+/// The sets that `barrow admin create-sets` has asked for, and whose members have no disks yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SetRequest {
+    pub set_count: usize,
+    /// The spares that must remain beside those sets.
+    pub kept_spare_count: usize,
+}
+
+/// The spares that become the members of `set`, if the expansion with `number` goes to a created set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReservedSet {
+    pub number: ExpansionNumber,
+    pub set: SetId,
+    pub disks: [DiskId; SET_SIZE],
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MoveRecord {
     pub membership: Membership,
@@ -36,6 +53,8 @@ pub struct MoveRecord {
     pub removed_nodes: BTreeSet<NodeId>,
     /// Whether only an operator's drains move members.
     pub is_suspended: bool,
+    pub set_request: SetRequest,
+    pub reserved_set: Option<ReservedSet>,
 }
 
 impl Versioned for MoveRecord {
@@ -54,6 +73,25 @@ impl MoveRecord {
     pub fn commit_move(&mut self, PlannedMove { role, source, target, cause }: PlannedMove) {
         self.drains.remove(&source);
         self.membership.add_move(role, source, target, cause);
+    }
+
+    /// Ends the reservation `reserved`, if the record still has it. `has_number` tells whether a created
+    /// set has irrevocably got its expansion number, or added nodes have.
+    pub fn settle_reserved_set(&mut self, reserved: &ReservedSet, has_number: bool) {
+        if self.reserved_set.take_if(|current| current == reserved).is_none() || !has_number {
+            return;
+        }
+        self.set_request.set_count = self.set_request.set_count.saturating_sub(1);
+        for (member, disk) in reserved.disks.into_iter().enumerate() {
+            let role = Role { set: reserved.set, member, epoch: 0 };
+            self.membership.add_move(role, disk, disk, MoveCause::NewSet);
+        }
+    }
+
+    /// Returns whether a drain or a new set has reserved `disk`.
+    pub fn is_reserved(&self, disk: DiskId) -> bool {
+        self.find_reservation(disk).is_some()
+            || self.reserved_set.is_some_and(|reserved| reserved.disks.contains(&disk))
     }
 
     /// Returns the drain that has reserved `target`.

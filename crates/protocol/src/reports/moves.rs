@@ -50,6 +50,8 @@ pub struct CopyProgress {
     /// Whether the target lacks only what the source has stored during the last pass, and further
     /// passes would not reduce that.
     pub is_finished: bool,
+    /// Whether the last pass has ended with a timeout, and no shard has been copied since.
+    pub has_timed_out: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -64,6 +66,8 @@ pub struct MoveStatus {
     pub spare_count: usize,
     /// Those that can take a member now.
     pub ready_spare_count: usize,
+    /// Those that an operator's drain or a new set has taken.
+    pub reserved_spare_count: usize,
     /// One for each member that is out of service.
     pub takeovers: Vec<Takeover>,
     pub drains: Vec<DrainStatus>,
@@ -72,6 +76,27 @@ pub struct MoveStatus {
     pub departures: Vec<Departure>,
     /// The moved members with whose node or rack their set now loses more disks than planned.
     pub concentrated_disks: Vec<String>,
+    /// The sets that `barrow admin create-sets` has asked for, and that take no keys yet.
+    pub pending_set_count: usize,
+    /// Why not all of those can be formed.
+    pub set_obstacle: Option<String>,
+}
+
+/// What `barrow admin create-sets` does. A disk that fails meanwhile changes the plan.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SetCreationPlan {
+    /// The disks of each new set.
+    pub sets: Vec<Vec<String>>,
+    /// The moves that free those of these disks which have members now.
+    pub moves: Vec<PlannedCopy>,
+    pub remaining_spare_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlannedCopy {
+    pub disk: String,
+    pub target: String,
+    pub used_bytes: u64,
 }
 
 /// What will happen if the member on `disk` stays out of service for `repair.spare_delay`.

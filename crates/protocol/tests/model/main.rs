@@ -10,6 +10,7 @@ mod expansion;
 mod ownership;
 mod part_versions;
 mod retirement;
+mod set_creation;
 mod versions;
 
 use std::fmt::Debug;

@@ -28,6 +28,8 @@ pub(super) struct View {
     pub sets: Vec<SetClient>,
     /// The sets of the configured map, by id. They count only once `sets` has them too.
     pub configured_sets: Vec<SetClient>,
+    /// The created set that follows `sets`, from the moves that give it disks until it is listed.
+    pub forming_set: Option<SetClient>,
     /// The latest generation of each set that has been reset.
     pub successors: BTreeMap<SetId, SetClient>,
     pub active_set_count: usize,
@@ -38,9 +40,10 @@ pub(super) struct View {
 }
 
 impl View {
-    /// Also finds a configured set whose expansion is not listed.
+    /// Also finds a configured or created set whose expansion is not listed.
     pub fn find_possible_set(&self, id: SetId) -> Option<SetClient> {
-        self.sets.get(id.0 as usize).or_else(|| self.configured_sets.get(id.0 as usize)).cloned()
+        let set = self.sets.get(id.0 as usize).or_else(|| self.configured_sets.get(id.0 as usize));
+        set.or(self.forming_set.as_ref().filter(|set| set.id == id)).cloned()
     }
 }
 
@@ -74,11 +77,12 @@ impl Cluster {
         self.learn_expansions(read_record).await
     }
 
-    /// Returns the sets of the view, and the configured ones that it lacks. After a restart, those
-    /// may be the only ones to answer.
+    /// Returns the sets of the view, and the configured or created ones that it lacks. After a
+    /// restart, those may be the only ones to answer.
     pub fn list_possible_sets(&self) -> Vec<SetClient> {
-        let View { sets, configured_sets, .. } = &*self.view.read();
-        sets.iter().chain(configured_sets.iter().skip(sets.len())).cloned().collect()
+        let View { sets, configured_sets, forming_set, .. } = &*self.view.read();
+        let unlisted = configured_sets.iter().skip(sets.len()).chain(forming_set);
+        sets.iter().chain(unlisted).cloned().collect()
     }
 
     /// Like [`Self::refresh_map`], but asks only `set`.
@@ -175,17 +179,15 @@ impl Cluster {
         self.add_peers(view, &record.expansion);
         view.active_set_count = view.sets.len();
         for id in map.list_sets().skip(view.sets.len()) {
-            let configured = view.configured_sets.get(id.0 as usize).cloned();
-            view.sets.push(
-                configured
-                    .unwrap_or_else(|| self.create_set_client(&map, id, SetGeneration::FIRST)),
-            );
+            let create_client = || self.create_set_client(&map, id, SetGeneration::FIRST);
+            view.sets.push(view.find_possible_set(id).unwrap_or_else(create_client));
+            view.forming_set = None;
         }
         tracing::info!(epoch = map.epoch, set_count = view.sets.len(), "adopted a later map");
         view.map = Arc::new(map);
         view.expansions.push(record.clone());
         self.replace_retired_clients(view);
-        self.update_members(view, &self.get_membership());
+        self.update_members(view);
         Ok(())
     }
 

@@ -96,6 +96,7 @@ impl Cluster {
             map: initial_map,
             sets,
             configured_sets,
+            forming_set: None,
             successors: Default::default(),
             active_set_count,
             expansions: Vec::new(),

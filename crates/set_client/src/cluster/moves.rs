@@ -9,7 +9,7 @@ use std::sync::Arc;
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::ExchangeMembership;
 use barrow_protocol::records::MoveRecord;
-use barrow_types::{DiskId, MemberIndex, Membership, NodeId, Role, SetId};
+use barrow_types::{DiskId, MemberIndex, Membership, NodeId, Role, SetGeneration, SetId};
 use futures::future::join_all;
 use tokio::sync::watch;
 
@@ -48,16 +48,21 @@ impl Cluster {
         let mut view = self.view.write();
         merged.merge_membership(&self.get_membership());
         tracing::info!(epoch = merged.get_epoch(), "adopted moves of members");
-        let merged = Arc::new(merged);
-        self.update_members(&mut view, &merged);
-        self.membership.send_replace(merged);
+        self.membership.send_replace(Arc::new(merged));
+        self.update_members(&mut view);
     }
 
-    /// Gives every client and every disk of this node its position in `membership`.
-    pub(super) fn update_members(&self, view: &mut View, membership: &Arc<Membership>) {
+    /// Gives every client and every disk of this node its position in the known moves.
+    pub(super) fn update_members(&self, view: &mut View) {
+        let (membership, next_set) = (&self.get_membership(), view.map.get_next_set());
+        if view.find_possible_set(next_set).is_none() && membership.has_all_members(next_set) {
+            view.forming_set =
+                Some(self.create_set_client(&view.map, next_set, SetGeneration::FIRST));
+            self.replace_retired_clients(view);
+        }
         let map = std::cmp::max_by_key(&view.map, &self.map, |map| map.epoch);
-        for client in view.sets.iter().chain(&view.configured_sets).chain(view.successors.values())
-        {
+        let unlisted = view.configured_sets.iter().chain(&view.forming_set);
+        for client in view.sets.iter().chain(unlisted).chain(view.successors.values()) {
             client.set_members(Members::new(map, membership, client.id));
         }
         view.local_roles = resolve_roles(map, membership, self.node);

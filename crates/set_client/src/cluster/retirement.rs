@@ -101,9 +101,13 @@ impl Cluster {
         let pending = retirements.iter().filter(|(_, successor)| !successor.is_active);
         *self.resources.pending_sets.lock() = pending.map(|(id, _)| id).collect();
         for (id, successor) in retirements.iter() {
-            let lists = [(&view.map, &mut view.sets), (&self.map, &mut view.configured_sets)];
-            for (map, clients) in lists {
-                let Some(client) = clients.get_mut(id.0 as usize) else { continue };
+            let clients = [
+                (&view.map, view.sets.get_mut(id.0 as usize)),
+                (&self.map, view.configured_sets.get_mut(id.0 as usize)),
+                (&view.map, view.forming_set.as_mut().filter(|set| set.id == id)),
+            ];
+            for (map, client) in clients {
+                let Some(client) = client else { continue };
                 let latest = view.successors.entry(id).or_insert_with(|| client.clone());
                 if latest.generation != successor.generation {
                     latest.mark_retired();

@@ -124,7 +124,7 @@ fn check_write_versions(world: &World, expected: u16) -> Result<()> {
 
 /// Requires that every node has seen the end of the expansion and the upgrade that have begun.
 pub fn check_membership(world: &World) -> Result<()> {
-    for &node in world.list_installed_nodes() {
+    for &node in world.list_installed_nodes().iter().filter(|&&node| !world.is_destroyed(node)) {
         let count = world.get_endpoint(node).node.cluster.count_active_sets();
         ensure!(
             count == world.list_installed_sets().len(),

@@ -17,6 +17,7 @@ mod idle_uploads;
 mod inspection;
 mod interrupted_repair;
 mod listing;
+mod move_steps;
 mod moves;
 mod parts;
 mod pause;

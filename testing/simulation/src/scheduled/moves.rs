@@ -6,13 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use barrow_protocol::envelope::{DiskCall, NodeCall};
 use barrow_protocol::messages::{Propose, ReadRevocations, SurveyNode};
-use barrow_protocol::reports::Health;
-use barrow_types::{MemberSet, NodeId};
+use barrow_protocol::reports::{Health, MoveStatus};
+use barrow_types::{MemberSet, NodeId, SET_SIZE};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{ONE_SET, drop_calls, run_test};
 use crate::checks::convergence::check_convergence;
+use crate::checks::survivors::check_eight_survivors;
 use crate::lost_sets::operator::create_reset_request;
 use crate::operations::upload::resumption::abandon_upload;
 use crate::operations::upload::{list_parts, upload_master};
@@ -24,7 +25,7 @@ const SPARE_DELAY: Duration = Duration::from_secs(10);
 /// Far more than a takeover needs.
 const OUTAGE_DURATION: Duration = Duration::from_mins(3);
 
-async fn wait_until_healthy(workload: &Workload<'_>) -> Result<()> {
+pub(super) async fn wait_until_healthy(workload: &Workload<'_>) -> Result<()> {
     wait_until("the cluster is healthy", async || {
         let health = workload.get_status().await?.health;
         Ok((health == Health::Healthy).then_some(()).context("it is not"))
@@ -155,6 +156,58 @@ fn disk_that_keeps_failing_some_operations_is_drained() -> Result<()> {
         wait_for_moves(world, 1).await?;
         ensure!(world.sets[0].disks[6] != source && world.get_membership().get_epoch() == 1);
         check_convergence(workload).await.map(drop)
+    })
+}
+
+#[test]
+fn vacated_disk_that_cannot_write_its_label_does_not_open_without_peers() -> Result<()> {
+    run_test(7, ONE_SET, async |workload| {
+        let world = workload.world;
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        let source = world.sets[0].disks[6];
+        world.drives[&source].change_faults(|faults| faults.is_read_only = true);
+        wait_for_moves(world, 1).await?;
+        // The target's label would tell the node of the move.
+        world.sets[0].drives[6].change_faults(|faults| faults.is_dead = true);
+        world.nodes.iter().for_each(|&node| world.cut_power(node));
+        world.start_node(source.node);
+        sleep(SPARE_DELAY).await;
+        let role = world.get_endpoint(source.node).node.cluster.find_local_role(source.index);
+        ensure!(role.is_none(), "the vacated disk has {role:?}");
+        Ok(())
+    })
+}
+
+/// A batch of disks dies, one every 18 hours, and nobody replaces any. A day lasts 2 minutes here,
+/// so a refill takes a far larger share of the time between two deaths than it does on hard disks.
+#[test]
+fn spares_outlast_fourteen_days_of_dying_disks_and_status_warns_early() -> Result<()> {
+    const DAY: Duration = Duration::from_mins(2);
+    run_test(8, &[(12, 2)], async |workload| {
+        let (world, random) = (workload.world, &workload.world.random);
+        world.enable_spares(DAY / 48);
+        wait_until_healthy(workload).await?;
+        let (end, mut first_warning) = (Instant::now() + 14 * DAY, None);
+        while Instant::now() < end {
+            let next_death = sleep(DAY * 3 / 4);
+            upload_master(workload, &workload.keys[0]).await?;
+            let drive = &world.choose_set().drives[random.generate_in(..SET_SIZE)];
+            drive.change_faults(|faults| faults.is_dead = true);
+            next_death.await;
+            let status = workload.get_status().await?;
+            ensure!(status.health == Health::Healthy, "{:#?}", status.moves);
+            let MoveStatus { ready_spare_count, spare_count, .. } = status.moves;
+            // This is the condition of the alert `BarrowSparesLow`.
+            if 2 * ready_spare_count < spare_count {
+                first_warning.get_or_insert(ready_spare_count);
+            }
+        }
+        ensure!(world.get_membership().get_epoch() >= 19);
+        ensure!(first_warning == Some(11), "the warning came with {first_warning:?} spares left");
+        let objects = check_convergence(workload).await?;
+        workload.check_replies()?;
+        check_eight_survivors(workload, &objects).await
     })
 }
 

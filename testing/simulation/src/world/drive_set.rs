@@ -1,5 +1,7 @@
 //! The 12 drives of one set, and the state that they have lost.
 
+use std::cell::Cell;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use barrow_types::{DiskId, MemberIndex, MemberSet, NodeId, SET_SIZE, SetId};
@@ -16,6 +18,41 @@ pub struct StateLoss {
     pub member: MemberIndex,
     /// When the member served again, and what the set's drives held then.
     pub recovery: Option<(Instant, Vec<Snapshot>)>,
+}
+
+/// The sets of the cluster, by id. Created sets are appended through a shared reference.
+pub struct DriveSets {
+    possible_sets: Vec<DriveSet>,
+    count: Cell<usize>,
+}
+
+impl DriveSets {
+    pub fn new(count: usize, max_count: usize, create_set: impl Fn(SetId) -> DriveSet) -> Self {
+        let possible_sets = (0..max_count as u32).map(SetId).map(create_set).collect();
+        Self { possible_sets, count: count.into() }
+    }
+
+    /// Returns the added set, whose disks and drives the caller must replace.
+    pub fn append_set(&self) -> &DriveSet {
+        &self.possible_sets[self.count.replace(self.count.get() + 1)]
+    }
+}
+
+impl Deref for DriveSets {
+    type Target = [DriveSet];
+
+    fn deref(&self) -> &[DriveSet] {
+        &self.possible_sets[..self.count.get()]
+    }
+}
+
+impl<'a> IntoIterator for &'a DriveSets {
+    type Item = &'a DriveSet;
+    type IntoIter = std::slice::Iter<'a, DriveSet>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
 }
 
 pub struct DriveSet {

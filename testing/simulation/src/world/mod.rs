@@ -43,7 +43,7 @@ use barrow_types::SET_SIZE;
 pub use drive::{
     CAPACITY_BYTES, Drive, DriveFaults, FULL_DRIVE_FREE_BYTES, RegisterFile, Snapshot,
 };
-pub use drive_set::{DriveSet, StateLoss};
+pub use drive_set::{DriveSet, DriveSets, StateLoss};
 pub use file_tree::{CRC_POLYNOMIAL, DamageKind, FileState};
 pub use message_rules::{Disruption, Disruptions, Message};
 pub use network::{Endpoint, Network, NetworkFaults};
@@ -63,7 +63,7 @@ pub struct World {
     /// Includes the nodes of an expansion that has not begun.
     pub nodes: Vec<NodeId>,
     /// Indexed by set id. Includes the sets of an expansion that has not begun.
-    pub sets: Vec<DriveSet>,
+    pub sets: DriveSets,
     /// Indexed by node id. Each has the node's state file.
     pub system_drives: Vec<Drive>,
     /// Those of the sets and the spares.
@@ -110,7 +110,8 @@ impl World {
         });
         let drives: BTreeMap<_, _> = disks.map(|disk| (disk, create_drive())).collect();
         let create_set = |id| {
-            let disks = *map.get_members(id);
+            // A set that does not exist yet gets its drives when it is created.
+            let disks = *map.get_members(if id < map.get_next_set() { id } else { SetId(0) });
             DriveSet::new(
                 id,
                 disks,
@@ -122,7 +123,7 @@ impl World {
         let old_programs = initial_nodes.clone().filter(|_| parameters.has_old_programs);
         let world = Self {
             nodes: map.list_nodes().collect(),
-            sets: map.list_sets().map(create_set).collect(),
+            sets: DriveSets::new(map.list_sets().len(), drives.len() / SET_SIZE, create_set),
             system_drives: map.list_nodes().map(|_| create_drive()).collect(),
             drives,
             spare_delay: Cell::default(),

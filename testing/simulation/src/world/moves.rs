@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_node::Node;
-use barrow_types::{Membership, NodeId};
+use barrow_types::{Membership, NodeId, SetId};
 use tokio::time::Instant;
 
 use super::{StateLoss, World};
@@ -22,6 +22,10 @@ impl World {
     pub fn destroy_node(&self, node: NodeId) {
         self.dead_nodes.borrow_mut().insert(node);
         self.kill_node(node);
+    }
+
+    pub fn is_destroyed(&self, node: NodeId) -> bool {
+        self.dead_nodes.borrow().contains(&node)
     }
 
     /// Returns the moves that any node has learned of.
@@ -47,6 +51,15 @@ impl World {
         loop {
             changes.changed().await.expect("the world has the sender");
             let membership = self.get_membership();
+            while membership.has_all_members(SetId(self.sets.len() as u32)) {
+                let set = self.sets.append_set();
+                let disks = self.parameters.map.resolve_members(set.id, &membership);
+                tracing::info!(set = set.id.0, ?disks, "a set has been created");
+                for (member, disk) in (0..).zip(disks) {
+                    set.disks.replace_item(member, disk);
+                    set.drives.replace_item(member, self.drives[&disk].clone());
+                }
+            }
             for set in &self.sets {
                 let disks = self.parameters.map.resolve_members(set.id, &membership);
                 let moved = (0..).zip(disks).filter(|&(member, disk)| set.disks[member] != disk);

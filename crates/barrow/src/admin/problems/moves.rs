@@ -20,6 +20,7 @@ const ADD_SPARES: &str = "Replace the failed disks, which then become spares, or
 pub fn list_move_problems(cluster: &ClusterStatus) -> Vec<Problem> {
     let moves = &cluster.moves;
     let mut problems = Vec::from_iter(find_supply_problem(moves));
+    problems.extend(describe_set_creation(moves));
     if moves.spare_count > 0 {
         problems.extend(moves.takeovers.iter().filter_map(|entry| describe_takeover(moves, entry)));
     }
@@ -50,9 +51,20 @@ fn find_supply_problem(moves: &MoveStatus) -> Option<Problem> {
         return Some(Problem::new(Warning, "spares", "suspended", cause, RESUME));
     }
     // The same share as in the alert `BarrowSparesLow`.
-    (2 * (moves.ready_spare_count + moves.drains.len()) < moves.spare_count).then(|| {
+    (2 * (moves.ready_spare_count + moves.reserved_spare_count) < moves.spare_count).then(|| {
         let cause = format!("{} of {} are ready", moves.ready_spare_count, moves.spare_count);
         Problem::new(Warning, "spares", "running out", cause, ADD_SPARES)
+    })
+}
+
+fn describe_set_creation(moves: &MoveStatus) -> Option<Problem> {
+    let progress = format!("{} more will be formed from spares", moves.pending_set_count);
+    (moves.pending_set_count > 0).then(|| match &moves.set_obstacle {
+        Some(obstacle) => {
+            let next_step = "Replace the failed disks, or run `barrow admin create-sets --cancel`.";
+            Problem::new(Warning, "new sets", "waiting", obstacle.clone(), next_step)
+        }
+        None => Problem::new(Notice, "new sets", "pending", progress, "None."),
     })
 }
 
@@ -108,7 +120,7 @@ fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Pr
                         "Remove the disk. An empty file system at this path becomes a spare.";
                     (Notice, "drained", cause, next_step)
                 }
-                MoveCause::NodeOutage | MoveCause::Tolerance => {
+                MoveCause::NodeOutage | MoveCause::Tolerance | MoveCause::NewSet => {
                     (Notice, "vacated", cause, "None. It becomes a spare once its set is healthy.")
                 }
             }

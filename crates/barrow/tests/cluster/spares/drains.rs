@@ -56,6 +56,21 @@ async fn drained_node_can_be_switched_off_under_load() -> Result<()> {
     verify_masters(&cluster).await
 }
 
+/// Copying its 212 shards would take over 4 minutes.
+#[tokio::test]
+async fn drain_of_a_very_slow_disk_rebuilds_its_shards() -> Result<()> {
+    let (cluster, client) = start_with_masters(configure_drains()).await?;
+    client.upload_object(BUCKET, "large", Content::new(9, 200 * MIB), MIB).await?;
+    cluster.wait_until_healthy().await?;
+    let rebuilt_count = cluster.get_metrics().await?.sum_values("barrow_shards_rebuilt_total");
+    cluster.set_fault("node5/disk0", "--bandwidth 100KB").await?;
+    cluster.run_command(&["admin", "drain", "node5/disk0", "--wait"]).await?;
+    let metrics = cluster.get_metrics().await?;
+    assert!(metrics.sum_values("barrow_shards_rebuilt_total") > rebuilt_count + 100.0);
+    cluster.kill_nodes(0..4).await?;
+    verify_masters(&cluster).await
+}
+
 #[tokio::test]
 async fn drain_resumes_after_every_node_has_crashed() -> Result<()> {
     let (cluster, _) = start_with_masters(configure_drains()).await?;

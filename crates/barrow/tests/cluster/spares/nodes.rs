@@ -55,6 +55,36 @@ async fn every_node_is_replaced_in_turn_by_one_with_another_name() -> Result<()>
 }
 
 #[tokio::test]
+async fn key_of_a_full_set_gets_the_space_of_larger_nodes() -> Result<()> {
+    let builder = configure_cluster().with_nodes(3).with_disks_per_node(4);
+    let (mut cluster, client) = start_with_masters(builder).await?;
+    cluster.set_fault("all", "--capacity 16MiB").await?;
+    let filler_count = std::cell::Cell::new(0);
+    wait_until("the set is full", || async {
+        let key = format!("filler{}", filler_count.replace(filler_count.get() + 1));
+        let result = client.put_object(BUCKET, &key, Content::new(1, 8 * MIB)).await;
+        Ok(result.is_err_and(|error| error.get_status().is_some_and(|status| status == 507)))
+    })
+    .await?;
+    let content = Content::new(2, 160 * MIB);
+    assert!(client.upload_object(BUCKET, "master0", content, 8 * MIB).await.is_err());
+
+    for index in 0..3 {
+        let name = &format!("node{index}");
+        cluster.add_spare_node().await?;
+        cluster.run_command(&["admin", "drain", name, "--wait"]).await?;
+        cluster.kill_node(index).await?;
+        cluster.run_command(&["cluster", "remove-node", name]).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    verify_masters(&cluster).await?;
+    let client = cluster.create_client();
+    client.upload_object(BUCKET, "master0", content, 8 * MIB).await?;
+    cluster.wait_until_healthy().await?;
+    Ok(client.verify_object(BUCKET, "master0", content).await?)
+}
+
+#[tokio::test]
 async fn added_node_takes_over_from_a_dead_one_which_is_then_removed() -> Result<()> {
     let delay = humantime::format_duration(SPARE_DELAY);
     let builder = configure_cluster().with_setting("repair.spare_delay", delay);

@@ -109,6 +109,43 @@ pub async fn replace_program(cluster: &mut Cluster, index: usize, binary: &str) 
     wait_for_success(cluster, &["can-stop", next, "--after", &name]).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the executable of a release"]
+async fn members_move_once_the_upgrade_has_finished_and_not_before() -> Result<()> {
+    let (mut cluster, client) = start_release(1).await?;
+    write_objects(&client).await?;
+    let load = Load::start(&cluster).await?;
+    for index in 0..11 {
+        replace_program(&mut cluster, index, NEW_BINARY).await?;
+    }
+    for arguments in [&["drain", "node3"][..], &["create-sets"]] {
+        let output = run_admin(&cluster, NEW_BINARY, arguments).await?;
+        let error = String::from_utf8(output.stderr)?;
+        ensure!(error.contains("only once every node runs release 0.5.0"), "{error}");
+    }
+    replace_program(&mut cluster, 11, NEW_BINARY).await?;
+    cluster.binary = NEW_BINARY.into();
+
+    let expansion = ["cluster", "expand", "--hosts=node{0..11}", "--disks=a,b", "--as-spares"];
+    cluster.run_command(&expansion).await?;
+    for index in 0..12 {
+        for name in ["a", "b"] {
+            std::fs::create_dir(cluster.nodes[index].disks[0].path.with_file_name(name))?;
+        }
+        restart_with(&mut cluster, index, NEW_BINARY).await?;
+        cluster.run_command(&["admin", "can-stop", "node0", "--wait=1m"]).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    cluster.run_command(&["admin", "drain", "node3/disk0", "node4/disk0", "--wait"]).await?;
+    cluster.run_command(&["admin", "create-sets", "--wait"]).await?;
+    load.verify_masters(&client).await?;
+    cluster.wait_until_healthy().await?;
+    let expected = VisibleState::read_from(&client).await?;
+    cluster.kill_nodes(8..12).await?;
+    assert_eq!(VisibleState::read_from(&cluster.create_node_client(3)).await?, expected);
+    Ok(())
+}
+
 /// Each of `clients` must see the changes of the other.
 async fn change_buckets_with_both_programs(clients: &[Client; 2]) -> Result<()> {
     for (changer, observer) in [(&clients[0], &clients[1]), (&clients[1], &clients[0])] {

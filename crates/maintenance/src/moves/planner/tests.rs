@@ -7,17 +7,17 @@ use barrow_types::ClusterId;
 
 use super::*;
 
-const DISK_BYTES: u64 = 1000;
+pub const DISK_BYTES: u64 = 1000;
 
-struct Fixture {
-    map: Arc<ClusterMap>,
-    record: MoveRecord,
-    nodes: Vec<NodeStatus>,
+pub struct Fixture {
+    pub map: Arc<ClusterMap>,
+    pub record: MoveRecord,
+    pub nodes: Vec<NodeStatus>,
 }
 
 impl Fixture {
     /// Creates working nodes with one ready spare each. Every disk is half full.
-    fn new(node_count: usize, disk_count: usize, nodes_per_rack: Option<usize>) -> Self {
+    pub fn new(node_count: usize, disk_count: usize, nodes_per_rack: Option<usize>) -> Self {
         let create_layout = |index| NodeLayout {
             name: format!("node{index}"),
             rack: nodes_per_rack.map(|count| format!("rack{}", index / count)),
@@ -57,7 +57,7 @@ impl Fixture {
         self.nodes[node] = NodeStatus { error: Some("timeout".into()), ..NodeStatus::default() };
     }
 
-    fn keep_spares(&mut self, is_kept: impl Fn(usize) -> bool) {
+    pub fn keep_spares(&mut self, is_kept: impl Fn(usize) -> bool) {
         let nodes = self.nodes.iter_mut().enumerate();
         nodes.filter(|&(index, _)| !is_kept(index)).for_each(|(_, node)| node.spares.clear());
     }
