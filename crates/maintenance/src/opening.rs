@@ -68,6 +68,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
             || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
             || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none(),
         watch_error: replica.disk.describe_watch_error(),
+        has_unwatched_small_objects: replica.disk.has_unwatched_small_objects(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,
         slow_seconds: replica.activity.get_slow_period_start().map(|time| time.elapsed().as_secs()),

@@ -131,6 +131,13 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     writeln!(output, "Health   {headline}")?;
     writeln!(output, "Nodes    {up_count} of {} up, version {versions}", cluster.nodes.len())?;
     writeln!(output, "Disks    {}", describe_disks(cluster))?;
+    let unwatched_count = list_disks(cluster).filter(|it| it.has_unwatched_small_objects).count();
+    if unwatched_count > 0 {
+        writeln!(
+            output,
+            "Watches  at the kernel's limit: on {unwatched_count} disks, a file that is removed from an object below 1 GB counts until the next inventory pass"
+        )?;
+    }
     let MoveStatus { spare_count, ready_spare_count, drains, .. } = &cluster.moves;
     if *spare_count > 0 || !drains.is_empty() {
         let drain_count = drains.len();

@@ -159,7 +159,7 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        fs::remove_dir(self.resolve_for_writing(path)?)
+        self.watcher.run_own_change(&[path], || fs::remove_dir(self.resolve_for_writing(path)?))
     }
 
     fn get_space(&self) -> io::Result<Space> {

@@ -179,6 +179,9 @@ pub struct DiskStatus {
     pub is_unchecked: bool,
     /// Why the disk would not notice at once if another program removed some of its files.
     pub watch_error: Option<String>,
+    /// Whether only an inventory pass finds a file that another program removes from a small object.
+    #[serde(default)]
+    pub has_unwatched_small_objects: bool,
     /// Whether the disk is refused because it is from before a reset of its set.
     #[serde(default)]
     pub is_retired: bool,
@@ -219,6 +222,7 @@ impl DiskStatus {
             is_behind: false,
             is_unchecked: false,
             watch_error: None,
+            has_unwatched_small_objects: false,
             is_retired: false,
             has_retired_data: false,
             total_bytes: 0,

@@ -147,3 +147,41 @@ async fn disk_without_watches_counts_in_no_verdict_until_it_has_them() -> Result
     assert_eq!(cluster.find_files("shard").len(), 12);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn small_objects_beyond_the_limit_give_their_watches_to_open_uploads() -> Result<()> {
+    const OBJECT_COUNT: usize = 60;
+    let mut cluster = start_cluster_without_passes().await?;
+    cluster.kill_node(0).await?;
+    // Almost every object also needs a watch for its parent directory.
+    let script = r#"echo 85 > /proc/sys/user/max_inotify_watches; exec "$@""#;
+    let prefix = ["unshare", "--map-root-user", "sh", "-ec", script, "sh"];
+    cluster.nodes[0].command.splice(..0, prefix.map(str::to_owned));
+    cluster.start_node(0).await?;
+    cluster.wait_until_healthy().await?;
+    let client = cluster.create_client();
+    let content = Content::new(1, 200_000);
+    for index in 0..OBJECT_COUNT {
+        client.put_object(BUCKET, &index.to_string(), content).await?;
+        if index % 15 == 14 {
+            // An object counts as small only after the check that status waits for.
+            cluster.wait_until_healthy().await?;
+        }
+    }
+    let disk = &cluster.list_disks()[0];
+    cluster.wait_until_healthy().await?;
+    let object_shards = disk.find_files("shard");
+    let upload = client.create_upload(BUCKET, "open").await?;
+    client.upload_part(&upload, 1, content).await?;
+    cluster.wait_until_healthy().await?;
+    wait_for_output(&cluster, "admin status", 0, "at the kernel's limit: on 1 disks").await?;
+
+    let mut shards = disk.find_files("shard");
+    shards.retain(|shard| !object_shards.contains(shard));
+    fs::remove_file(&shards[0])?;
+    fs::remove_dir_all(object_shards[0].parent().unwrap())?;
+    cluster.wait_until_healthy().await?;
+    assert_eq!(disk.find_files("shard").len(), OBJECT_COUNT + 1);
+    Ok(())
+}

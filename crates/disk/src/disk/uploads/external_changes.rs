@@ -1,13 +1,30 @@
 //! Checks the uploads whose files another program has changed while the disk was open.
 
-use barrow_types::UploadRef;
+use barrow_types::{PartInfo, UploadRef};
 
 use crate::{Disk, DiskError, DiskResult, FailedRead, IoClass};
+
+/// An object of this size or more keeps its watch when the kernel's limit is reached.
+const MIN_MASTER_SIZE: u64 = 1_000_000_000;
 
 impl Disk {
     /// Precedes each check of the upload's files, and the first shard that an opening adds to them.
     pub(super) fn watch_upload(&self, upload: UploadRef) {
         self.0.io.get_watcher().inspect(|watcher| watcher.watch_upload(upload));
+    }
+
+    /// Like [`Self::watch_upload`], for a published object that consists of `parts`.
+    pub(super) fn watch_object(&self, upload: UploadRef, parts: &[PartInfo]) {
+        if parts.iter().map(|part| part.size).sum::<u64>() >= MIN_MASTER_SIZE {
+            self.watch_upload(upload);
+        } else if let Some(watcher) = self.0.io.get_watcher() {
+            watcher.watch_small_object(upload);
+        }
+    }
+
+    /// Returns whether only an inventory pass would find a file that is removed from a small object.
+    pub fn has_unwatched_small_objects(&self) -> bool {
+        self.0.io.get_watcher().is_some_and(|watcher| watcher.skips_small_objects())
     }
 
     /// Says why changes to some files would go unnoticed.

@@ -35,6 +35,7 @@ impl Disk {
     ) -> DiskResult<Vec<PartInfo>> {
         let audit = Audit {
             has_only_own_shards: self.0.uploads.get_directory(upload).has_only_own_shards(),
+            needs_watch: true,
             ..Audit::new(upload, parts, FOOTER_SAMPLE_SIZE)
         };
         let audit = self.finish_audit(audit).await?;
@@ -46,6 +47,7 @@ impl Disk {
     pub async fn audit_object(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<bool> {
         let first_batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
             let Some(parts) = read_parts(file_system, upload, hash)? else { return Ok(None) };
+            disk.watch_object(upload, &parts);
             Audit::new(upload, parts, HOLDER_FOOTER_SAMPLE_SIZE)
                 .check_batch(disk, file_system)
                 .map(Some)
@@ -160,6 +162,7 @@ struct Audit {
     /// A footer is read at each multiple of this index.
     footer_stride: usize,
     has_only_own_shards: bool,
+    needs_watch: bool,
     is_intact: bool,
     corrupt: BTreeSet<PartInfo>,
     unreadable: BTreeSet<PartInfo>,
@@ -175,6 +178,7 @@ impl Audit {
             next_index: 0,
             footer_stride,
             has_only_own_shards,
+            needs_watch: false,
             is_intact: true,
             corrupt,
             unreadable,
@@ -182,7 +186,7 @@ impl Audit {
     }
 
     fn check_batch(mut self, disk: &Disk, file_system: &dyn FileSystem) -> DiskResult<Self> {
-        if self.next_index == 0 {
+        if std::mem::take(&mut self.needs_watch) {
             disk.watch_upload(self.upload);
         }
         for _ in 0..BATCH_SIZE.min(MAX_FOOTERS_PER_BATCH * self.footer_stride) {
