@@ -28,8 +28,8 @@ pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
 pub use disk::opening::VolumeContents;
 pub use disk::uploads::{
-    DamageRecord, Deletion, FailedRead, FailedReadRecord, ObjectFingerprints, ShardWriter,
-    StagedShard, UndecodableParts, UndecodableRecord,
+    DamageRecord, Deletion, FailedRead, FailedReadRecord, Findings, ObjectFingerprints,
+    ShardWriter, StagedShard, UndecodableParts, UndecodableRecord,
 };
 pub use disk::write_meter::MeteredShard;
 pub use error::{DiskError, DiskResult};

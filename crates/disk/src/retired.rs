@@ -17,9 +17,9 @@ use crate::files::{
     create_if_missing, create_name_file, ignore_error, list_paths, remove_entry, remove_if_present,
 };
 use crate::format::{
-    ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, LABEL_FILE, Label, RETIRED_DIRECTORY,
-    RETIREMENT_TOKEN_PREFIX, SCRUB_FILE, ShardFooter, TOKEN_PREFIX, UPLOADS_DIRECTORY,
-    encode_sealed,
+    ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, DATABASE_PATH, FINDINGS_FILE, LABEL_FILE, Label,
+    RETIRED_DIRECTORY, RETIREMENT_TOKEN_PREFIX, SCRUB_FILE, ShardFooter, TOKEN_PREFIX,
+    UPLOADS_DIRECTORY, encode_sealed,
 };
 use crate::{DiskIo, DiskResult, FileSystem, IoClass, OpenMode};
 
@@ -161,7 +161,8 @@ fn begin_retirement(file_system: &dyn FileSystem, label: &Label) -> DiskResult<(
     let names = list_names(file_system, "")?;
     // Without its token, a job of the closed opening writes no further record.
     let tokens = names.iter().map(String::as_str).filter(|name| name.starts_with(TOKEN_PREFIX));
-    for name in tokens.chain([ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, SCRUB_FILE]) {
+    for name in tokens.chain([ACTIVITY_FILE, CHECKED_FILE, DAMAGE_FILE, FINDINGS_FILE, SCRUB_FILE])
+    {
         remove_if_present(file_system, name)?;
     }
     let has_orphan = names.contains(&format!("{DATABASE_PATH}{ORPHAN_SUFFIX}"));

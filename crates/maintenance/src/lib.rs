@@ -10,6 +10,7 @@ mod confirmation;
 mod garbage;
 mod gauges;
 mod idle_times;
+mod live_holders;
 mod maintained;
 mod moves;
 mod opening;

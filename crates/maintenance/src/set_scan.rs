@@ -16,6 +16,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::confirmation::get_past_instant;
+use crate::live_holders::Evidence;
 use crate::maintained::MaintainedReplica;
 
 const PAGE_SIZE: Limit<usize> = Limit::new(16_384, 2);
@@ -63,10 +64,13 @@ impl SetScan {
 
     /// Returns the live members that are known to have the objects that `missing` describes.
     pub(crate) fn select_holders(&self, missing: &MissingHolders) -> MemberSet {
-        match missing.undecodable_part {
-            Some(_) => MemberSet::EMPTY,
-            None => self.audited - missing.lacking - missing.suspected,
-        }
+        let evidence = Evidence {
+            checked: self.audited,
+            recorded: !missing.lacking,
+            suspected: missing.suspected,
+            is_undecodable: missing.undecodable_part.is_some(),
+        };
+        evidence.select_live_holders()
     }
 
     /// Returns whether the objects are new and safe, and only wait for shards on live members.

@@ -25,14 +25,14 @@ impl MaintainedReplica {
         let worker = self.workers.register_worker("decoding-checks");
         let (mut pause, mut failed) = (Duration::ZERO, MemberSet::EMPTY);
         loop {
-            self.disk.wait_for_undecodable_parts().await;
+            self.disk.wait_for_findings(|findings| !findings.undecodable_parts.is_empty()).await;
             self.wait_for_next_pass(pause, failed).await;
             failed = self.set.get_health().failed;
             let started_at = Instant::now();
             for (upload, parts) in self.disk.list_undecodable_parts() {
                 self.recheck_parts(upload, parts).await;
             }
-            worker.track_run(self.disk.store_undecodable_parts()).await;
+            worker.track_run(self.disk.store_findings()).await;
             pause = match self.disk.list_undecodable_parts().is_empty() {
                 true => Duration::ZERO,
                 false => (started_at.elapsed() * PAUSE_FACTOR).min(MAX_PAUSE),

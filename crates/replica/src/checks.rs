@@ -69,7 +69,7 @@ impl Replica {
     /// Lets the next opening continue the checks. Its failure, as on a full disk, delays none of them.
     async fn store_failed_reads(&self) {
         loop {
-            if self.disk.update_failed_read_record().await.is_err() {
+            if self.disk.store_failed_reads().await.is_err() {
                 sleep(CHECK_RETRY_DELAY).await;
             }
         }
@@ -162,7 +162,7 @@ impl DiskHandler<ReportCorruptShard> for Replica {
 impl DiskHandler<RecordDecoding> for Replica {
     async fn handle_call(self: &Arc<Self>, call: RecordDecoding) -> DiskResult<()> {
         self.disk.set_part_undecodable(call.upload, call.part, call.is_undecodable);
-        self.disk.store_undecodable_parts().await
+        self.disk.store_findings().await
     }
 }
 

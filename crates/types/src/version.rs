@@ -42,6 +42,8 @@ impl Feature {
     pub const SALVAGE_EXPORT: Self = Self { first_version: 5 };
     /// A bucket may have notification and replication rules, and a key's record an outbox.
     pub const DELIVERY: Self = Self { first_version: 5 };
+    /// A disk stores its findings in one file.
+    pub const FINDINGS_FILE: Self = Self { first_version: 5 };
     /// The message that selects the errno of injected faults.
     pub const FAULT_ERRNO: Self = Self { first_version: 5 };
     /// A member may move to another disk, which gives labels, addresses and start numbers an epoch.

@@ -23,10 +23,10 @@ use tokio_util::sync::CancellationToken;
 use self::probe::{Probes, probe_reads};
 use crate::disk::opening::{lock_volume, prepare_volume, read_optional_record};
 use crate::disk::temporary::TemporaryFiles;
-use crate::disk::uploads::{DamageRecord, Uploads};
+use crate::disk::uploads::{Findings, Uploads};
 use crate::disk::write_meter::WriteMeter;
 use crate::files::{ignore_error, remove_if_present};
-use crate::format::{DATABASE_PATH, FAILED_READS_FILE, UNDECODABLE_FILE};
+use crate::format::DATABASE_PATH;
 use crate::format::{
     LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, encode_sealed,
@@ -60,7 +60,6 @@ pub(crate) struct OpenDisk {
     probes: Probes,
     pub space: Arc<SpaceAccount>,
     pub uploads: Uploads,
-    initial_damage: DamageRecord,
     pub temporary_files: Arc<TemporaryFiles>,
     registers: Registers,
     /// The name of a file that only this opening has created. `None` if the file system was
@@ -117,24 +116,18 @@ impl Disk {
                 Err(error) if is_labelled && error.is_read_only() => {
                     // Registers without the part versions beside them must not vote.
                     file_system.list_directory(UPLOADS_DIRECTORY).map_err(|_| error)?;
-                    return Ok((None, DamageRecord::default(), None, file_system.get_space()?));
+                    return Ok((
+                        None,
+                        Findings::load_read_only(file_system)?,
+                        file_system.get_space()?,
+                    ));
                 }
                 result => result?,
             }
             watcher.inspect(|watcher| watcher.restart_watching());
-            let failed_reads = read_optional_record(file_system, FAILED_READS_FILE)?;
-            Ok((
-                Some(token),
-                DamageRecord::load(file_system)?,
-                failed_reads,
-                file_system.get_space()?,
-            ))
+            Ok((Some(token), Findings::load(file_system)?, file_system.get_space()?))
         });
-        let (token, initial_damage, failed_reads, space) = preparation.await?;
-        let undecodable = io
-            .run_job(IoClass::Metadata, |it| read_optional_record(it, UNDECODABLE_FILE))
-            .await?
-            .unwrap_or_default();
+        let (token, findings, space) = preparation.await?;
         let space = Arc::new(SpaceAccount::new(space));
         let is_read_only = token.is_none();
         let label = match expected_contents {
@@ -158,8 +151,7 @@ impl Disk {
             label_size: AtomicU64::new(1),
             probes: Probes::default(),
             space,
-            uploads: Uploads::new(failed_reads.unwrap_or_default(), undecodable),
-            initial_damage,
+            uploads: Uploads::new(findings),
             temporary_files,
             token,
             is_labelled: AtomicBool::new(is_labelled),

@@ -18,10 +18,12 @@ pub const TOKEN_PREFIX: &str = "opened-";
 /// directory. It extends [`TOKEN_PREFIX`], so an earlier release removes it before it creates files.
 pub const RETIREMENT_TOKEN_PREFIX: &str = "opened-to-retire-";
 pub const ACTIVITY_FILE: &str = "activity";
-/// An empty file. It exists while [`DAMAGE_FILE`] covers every state loss before the last start.
+/// An empty file. It exists while [`FINDINGS_FILE`] covers every state loss before the last start.
 pub const CHECKED_FILE: &str = "checked";
 pub const DAMAGE_FILE: &str = "damage";
 pub const FAILED_READS_FILE: &str = "failed-reads";
+/// Replaces [`DAMAGE_FILE`], [`FAILED_READS_FILE`] and [`UNDECODABLE_FILE`] from cluster version 5.
+pub const FINDINGS_FILE: &str = "findings";
 pub const RETIRED_DIRECTORY: &str = "retired";
 pub const SCRUB_FILE: &str = "scrub";
 /// Starts the name of a [`crate::SpareMarker`].
@@ -46,6 +48,7 @@ pub fn is_root_name(name: &str) -> bool {
         CHECKED_FILE,
         DAMAGE_FILE,
         FAILED_READS_FILE,
+        FINDINGS_FILE,
         RETIRED_DIRECTORY,
         SCRUB_FILE,
         TEMPORARY_DIRECTORY,

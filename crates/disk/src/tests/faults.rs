@@ -169,7 +169,7 @@ async fn failed_fsync_fails_the_shards_that_were_written_before_it_and_no_later_
 #[tokio::test]
 async fn unreadable_progress_records_are_absent_and_lost_damage_clears_the_checked_flag() {
     let mut fixture = Fixture::new().await;
-    for name in ["scrub", "activity", "damage"] {
+    for name in ["scrub", "activity", "damage", "findings"] {
         for is_readable in [true, false] {
             let path = fixture.root.path().join(name);
             let _ = fs::remove_file(&path);
@@ -177,7 +177,10 @@ async fn unreadable_progress_records_are_absent_and_lost_damage_clears_the_check
             if is_readable { fs::write(&path, "corrupt") } else { symlink(name, &path) }.unwrap();
             fixture.disk.set_checked_flag().await.unwrap();
             fixture.reopen_disk().await;
-            assert_eq!(fixture.disk.clear_checked_flag().await, Ok(name != "damage"));
+            assert_eq!(
+                fixture.disk.clear_checked_flag().await,
+                Ok(!["damage", "findings"].contains(&name))
+            );
             assert_eq!(fixture.disk.read_scrub_progress().await, Ok(None));
             assert_eq!(fixture.disk.read_activity().await, Ok(ActivityRecord::default()));
         }
@@ -201,6 +204,33 @@ async fn read_that_fails_after_its_caller_has_left_is_recorded() {
 }
 
 #[tokio::test]
+async fn findings_of_the_previous_release_move_into_one_file_with_the_cluster_version() {
+    let mut fixture = Fixture::new().await;
+    let list_files = |fixture: &Fixture| {
+        let names = ["damage", "failed-reads", "undecodable", "findings"];
+        names.map(|name| fixture.root.path().join(name).exists())
+    };
+    let newest = ClusterVersion { required: NEWEST_VERSION, write: NEWEST_VERSION };
+    let steps = [
+        (ClusterVersion::OLDEST, [true, true, true, false]),
+        (newest, [false, false, false, true]),
+    ];
+    for (number, (version, expected_files)) in (1..).zip(steps) {
+        fixture.disk.update_label(version, Default::default()).await.unwrap();
+        let part = fixture.commit_part(number, 0, 800).await.unwrap();
+        fixture.disk.add_failed_read(FailedRead { upload: UPLOAD, shard: Some(part.clone()) });
+        fixture.disk.set_part_undecodable(UPLOAD, part, true);
+        fixture.disk.set_damaged_objects([UPLOAD.register].into());
+        fixture.disk.store_findings().await.unwrap();
+        let expected = fixture.disk.select_findings(Clone::clone);
+        fixture.reopen_disk().await;
+        assert_eq!(fixture.disk.select_findings(Clone::clone), expected);
+        assert_eq!(expected.failed_reads.len(), usize::from(number));
+        assert_eq!(list_files(&fixture), expected_files);
+    }
+}
+
+#[tokio::test]
 async fn shard_whose_audit_failed_awaits_its_check_across_openings() {
     let mut fixture = Fixture::new().await;
     let version = ClusterVersion { required: NEWEST_VERSION, write: NEWEST_VERSION };
@@ -212,7 +242,7 @@ async fn shard_whose_audit_failed_awaits_its_check_across_openings() {
     let read = FailedRead { upload: UPLOAD, shard: Some(part) };
     for expected in [Some([read.clone()].into()), None] {
         fixture.disk.update_label(version, Default::default()).await.unwrap();
-        fixture.disk.update_failed_read_record().await.unwrap();
+        fixture.disk.store_failed_reads().await.unwrap();
         fixture.reopen_disk().await;
         assert_eq!(fixture.disk.wait_for_failed_reads().now_or_never(), expected);
         fixture.disk.remove_failed_read(&read);

@@ -55,12 +55,7 @@ fn is_known_healthy(replica: &MaintainedReplica, register: RegisterId) -> bool {
 
 pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
     let worker = replica.workers.register_worker("file-checks");
-    let damaged_objects = loop {
-        match worker.track_run(replica.disk.read_damaged_objects()).await {
-            Some(registers) => break registers,
-            None => sleep(BATCH_DELAY).await,
-        }
-    };
+    let damaged_objects = replica.disk.select_findings(|findings| findings.damaged_objects.clone());
     replica.backlog.lock().damaged_at_opening = damaged_objects.iter().copied().collect();
     replica.repair_queue.restore_damage(damaged_objects);
     loop {
@@ -79,7 +74,7 @@ pub(crate) async fn maintain_queue(replica: &MaintainedReplica) {
     }
 }
 
-/// Sets the disk's checked flag once its damage record has everything that a rollback before this
+/// Sets the disk's checked flag once its table of findings has everything that a rollback before this
 /// opening can have taken. Without the flag, the next opening fsyncs every object's directory.
 /// The flag is set again after [`run_pending_checks`] has cleared it.
 pub(crate) async fn set_flag_when_checked(replica: &MaintainedReplica) {
@@ -113,7 +108,8 @@ async fn run_pending_checks(replica: &MaintainedReplica, worker: &Worker) -> Dis
     let result = run_batch(replica, worker, std::mem::take(&mut checks.registers)).await;
     replica.repair_queue.finish_checks(result.is_err());
     if let Some(registers) = replica.repair_queue.get_unstored_damage() {
-        if replica.disk.store_damaged_objects(registers).await.is_ok() {
+        replica.disk.set_damaged_objects(registers);
+        if replica.disk.store_findings().await.is_ok() {
             replica.repair_queue.confirm_stored_damage();
         } else {
             // The next opening must not trust the old record. Unlike a new one, a removal works on

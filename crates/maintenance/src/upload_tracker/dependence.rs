@@ -4,6 +4,7 @@ use barrow_types::{MemberSet, READ_QUORUM, UploadId, UploadRef};
 use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
+use crate::live_holders::Evidence;
 use crate::suspects::Suspects;
 
 /// The live members that have the shards of one part or object.
@@ -29,13 +30,15 @@ impl Tracker {
             let examined = entry.select_examined(&self.members, barrier) & live;
             let unsuspected = live - suspects.select_members(upload);
             let get_copies = |part: &Part| {
-                let durable = part.holders & examined;
+                // An undecodable part may decode once a member returns, so it still needs its holders.
+                let evidence = part.get_evidence(upload, examined, suspects);
+                let holders = Evidence { is_undecodable: false, ..evidence }.select_live_holders();
                 // A member that is not live may return with its shard.
                 let possible = part.holders | part.pending | !examined;
                 // A shard without its marker can pass for that of an unacknowledged attempt.
                 let trusted = unsuspected - part.unmarked;
                 Copies {
-                    durable: durable & trusted,
+                    durable: holders - part.unmarked,
                     expected: possible & trusted,
                     possible: possible | part.get_sources(),
                 }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
 use crate::confirmation::get_past_instant;
+use crate::live_holders::Evidence;
 use crate::suspects::Suspects;
 
 /// How many disks an open upload may lose.
@@ -31,9 +32,23 @@ pub struct UploadRedundancy {
 }
 
 impl Part {
+    pub(super) fn get_evidence(
+        &self,
+        upload: UploadRef,
+        examined: MemberSet,
+        suspects: &Suspects,
+    ) -> Evidence {
+        Evidence {
+            checked: examined,
+            recorded: self.holders,
+            suspected: suspects.select_members(upload),
+            is_undecodable: suspects.is_undecodable(upload, self.attempt),
+        }
+    }
+
     /// Omits the holders whose marker is overdue, but only down to 9: their shards are readable.
-    fn count_holders(&self, members: MemberSet, now: Instant) -> usize {
-        let holders = self.holders & members;
+    fn count_holders(&self, evidence: &Evidence, now: Instant) -> usize {
+        let holders = evidence.select_live_holders();
         let marked = if now < self.overdue_at { holders } else { holders - self.unmarked };
         holders.len().min(marked.len().max(WRITE_QUORUM))
     }
@@ -81,9 +96,11 @@ impl Tracker {
                 barrier.is_some_and(|time| part.may_precede(time)) || !is_in_progress(part)
             });
             let trusted = examined - suspects.select_members(*upload);
-            let live_holders =
-                (parts.clone().map(|part| part.count_holders(trusted, now)).min())
-                    .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
+            let count_holders = |part: &Part| {
+                part.count_holders(&part.get_evidence(*upload, examined, suspects), now)
+            };
+            let live_holders = (parts.clone().map(count_holders).min())
+                .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
             let is_repairable = entry.parts.iter().any(|part| {
                 (part.get_sources() & live).len() >= READ_QUORUM
                     && !(examined - part.holders - part.pending).is_empty()

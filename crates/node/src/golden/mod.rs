@@ -8,8 +8,8 @@ mod sampler;
 use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_disk::{
-    ActivityRecord, DamageRecord, FailedReadRecord, Label, LabelFields, LabelV2, ScrubProgress,
-    ShardFooter, UndecodableRecord,
+    ActivityRecord, DamageRecord, FailedReadRecord, Findings, Label, LabelFields, LabelV2,
+    ScrubProgress, ShardFooter, UndecodableRecord,
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
@@ -140,6 +140,7 @@ fn formats_match_the_golden_file() {
     digests.add_file::<ClusterMap>();
     digests.add_file::<DamageRecord>();
     digests.add_file::<FailedReadRecord>();
+    digests.add_file::<Findings>();
     digests.add_file::<Label>();
     digests.add_file::<LabelV2>();
     digests.add_file::<Manifest>();

@@ -7,7 +7,7 @@ use crate::world::{DamageKind, World};
 
 /// Most of the register database is unused, so damage prefers its header and first pages.
 const MAX_ROOT_FILE_OFFSETS: [usize; 3] = [256, 32 << 10, usize::MAX];
-pub const PROGRESS_FILES: [&str; 3] = ["activity", "damage", "scrub"];
+pub const PROGRESS_FILES: [&str; 4] = ["activity", "damage", "findings", "scrub"];
 pub const LATENT_DAMAGES: [DamageKind; 2] = [DamageKind::FlippedBit, DamageKind::BadSector];
 
 impl Incident<'_> {

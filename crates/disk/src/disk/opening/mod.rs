@@ -13,15 +13,15 @@ use barrow_types::encoding::{DecodeError, Versioned};
 pub(crate) use self::label::update_label_at_opening;
 use crate::bad_sectors::read_around_bad_sectors;
 use crate::disk::temporary::TemporaryFiles;
-use crate::disk::uploads::{DamageRecord, FailedReadRecord, UndecodableRecord};
+use crate::disk::uploads::read_findings;
 use crate::error::{is_out_of_space, is_read_only};
 use crate::files::{
     MAX_RECORD_FILE_SIZE, create_if_missing, create_name_file, ignore_error, remove_if_present,
 };
 use crate::format::DATABASE_PATH;
 use crate::format::{
-    ACTIVITY_FILE, DAMAGE_FILE, FAILED_READS_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress,
-    TEMPORARY_DIRECTORY, TOKEN_PREFIX, UNDECODABLE_FILE, UPLOADS_DIRECTORY, decode_sealed,
+    ACTIVITY_FILE, LABEL_FILE, Label, SCRUB_FILE, ScrubProgress, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
+    UPLOADS_DIRECTORY, decode_sealed,
 };
 use crate::registers::{LOG_DAMAGE_PATH, LOG_PATH, check_register_formats, has_member_registers};
 use crate::{
@@ -69,9 +69,7 @@ fn read_label_and_check_formats(file_system: &dyn FileSystem) -> DiskResult<Opti
     let label = read_root_record(file_system, LABEL_FILE)?;
     read_optional_record::<ScrubProgress>(file_system, SCRUB_FILE)?;
     read_optional_record::<ActivityRecord>(file_system, ACTIVITY_FILE)?;
-    read_optional_record::<DamageRecord>(file_system, DAMAGE_FILE)?;
-    read_optional_record::<FailedReadRecord>(file_system, FAILED_READS_FILE)?;
-    read_optional_record::<UndecodableRecord>(file_system, UNDECODABLE_FILE)?;
+    read_findings(file_system)?;
     check_register_formats(file_system)?;
     Ok(label)
 }

@@ -5,18 +5,16 @@
 
 mod changes;
 mod commit;
-mod damage;
 mod deletion;
 mod directory;
 mod extent;
 mod external_changes;
-mod failed_reads;
+mod findings;
 mod fingerprints;
 mod group_commit;
 mod queries;
 pub(crate) mod reader;
 pub(crate) mod records;
-mod undecodable;
 mod writer;
 mod wrong_shards;
 
@@ -26,32 +24,30 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use barrow_types::UploadRef;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use commit::StagedShard;
-pub use damage::DamageRecord;
 pub use deletion::Deletion;
-pub use failed_reads::{FailedRead, FailedReadRecord};
+pub(crate) use findings::read_findings;
+pub use findings::{
+    DamageRecord, FailedRead, FailedReadRecord, Findings, UndecodableParts, UndecodableRecord,
+};
 pub use fingerprints::ObjectFingerprints;
-pub use undecodable::{UndecodableParts, UndecodableRecord};
 pub use writer::ShardWriter;
 
 use crate::{Disk, DiskResult, FileSystem, IoClass};
 use changes::ChangeLog;
 use deletion::DeletionDelays;
 use directory::{Directory, DirectoryAccess};
+use findings::FindingTable;
 use group_commit::GroupCommit;
-use undecodable::UndecodableState;
 
 /// What a disk keeps in memory about its uploads.
 pub(crate) struct Uploads {
     directories: Mutex<BTreeMap<UploadRef, Arc<Directory>>>,
     retentions: Mutex<BTreeMap<UploadRef, DeletionDelays>>,
     changes: Mutex<ChangeLog>,
-    failed_reads: watch::Sender<BTreeSet<FailedRead>>,
-    failed_read_record: Mutex<FailedReadRecord>,
-    undecodable: UndecodableState,
+    findings: FindingTable,
     /// The uploads that another program has changed since their last audit began.
     externally_changed: Mutex<BTreeSet<UploadRef>>,
     /// Which prefix directories are known to be durable.
@@ -62,14 +58,12 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub fn new(failed_read_record: FailedReadRecord, undecodable: UndecodableRecord) -> Self {
+    pub fn new(findings: Findings) -> Self {
         Self {
             directories: Mutex::default(),
             retentions: Mutex::default(),
             changes: Mutex::default(),
-            failed_reads: watch::Sender::new(failed_read_record.0.clone()),
-            failed_read_record: Mutex::new(failed_read_record),
-            undecodable: UndecodableState::new(undecodable),
+            findings: FindingTable::new(findings),
             externally_changed: Mutex::default(),
             durable_prefixes: [const { AtomicBool::new(false) }; 256],
             group_commit: GroupCommit::default(),
