@@ -126,6 +126,7 @@ Damage to the last frame or to a length needed something weaker than blank:
 | **Any undecoded byte or bad sector keeps a reset from counting the disk, until it has caught up** | Chosen. An empty file keeps that across the zeroing of the log. Live quorums ignore it, so a power failure that tears all 12 logs stops nothing |
 
 The cost is that a survivor whose log a power failure has torn together with the loss does not count. A disk that is too full for the file opens without it.
+80 seeds of the simulation reached no such log, so only `disk_whose_log_may_have_lost_a_change_does_not_count` covers it.
 
 A successor of 0.4.0 must be retired again, but never one that a running reset can still activate. The sign of its origin must therefore be atomic with the generation.
 

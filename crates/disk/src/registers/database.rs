@@ -515,7 +515,6 @@ impl Drop for Database {
 /// Must precede the zeros that remove the evidence. A full disk opens without it, because its own
 /// appends are interrupted.
 fn record_log_damage(file_system: &dyn FileSystem) -> io::Result<()> {
-    mark_rare_branch!("a register log is torn or damaged");
     match create_name_file(file_system, LOG_DAMAGE_PATH) {
         Err(error) if is_out_of_space(&error) => Ok(()),
         result => result.and_then(|()| file_system.sync_directory("")),
