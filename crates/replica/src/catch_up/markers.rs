@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
@@ -19,6 +20,7 @@ use barrow_protocol::versions::{select_markers, select_refusals};
 use barrow_types::{Limit, MemberSet, UploadRef, mark_rare_branch};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::{CatchUpError, Peers};
 use crate::index_scan::list_open_uploads;
@@ -27,6 +29,9 @@ use crate::replica::Replica;
 const UPLOAD_CONCURRENCY: usize = 8;
 /// The uploads that are copied before the disk serves.
 const IMMEDIATE_UPLOAD_COUNT: Limit<usize> = Limit::new(64, 1);
+/// The disk serves after this long, even if it has not copied those. Under load or with high latency they
+/// take 5 to 60 s, during which its set may lack a quorum.
+const IMMEDIATE_COPY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The deferred uploads that one run of anti-entropy copies.
 const DEFERRED_BATCH_SIZE: Limit<usize> = Limit::new(2048, 2);
 /// An I/O error repeats one upload, because its failure ends the copy of the others.
@@ -48,7 +53,9 @@ impl Replica {
                 .extend(uploads.iter().map(|&upload| (upload, peers.required_count)));
         });
         uploads.truncate(IMMEDIATE_UPLOAD_COUNT.get());
-        if let Err(error) = self.copy_markers_of(peers, uploads).await {
+        if let Ok(Err(error)) =
+            timeout(IMMEDIATE_COPY_TIMEOUT, self.copy_markers_of(peers, uploads)).await
+        {
             mark_rare_branch!("a disk serves although it could not copy all markers");
             // One unreadable directory, here or on a peer, must not keep every object offline.
             tracing::debug!(%error, "the markers of some uploads stay deferred");
