@@ -33,9 +33,10 @@ const PARTS_IN_FLIGHT: usize = 16;
 const RANGE_SIZE: u64 = 8 << 20;
 /// Low enough that the disks, and not 2 cores, limit the ingest.
 const DISK_MB_S: usize = 15;
-const SLOW_NODE: usize = 3;
+/// Their disks are slow in turn, each for an equal share of the ingest.
+const SLOW_NODES: [usize; 3] = [3, 6, 9];
 const CRASHED_NODE: usize = 7;
-/// Leaves both nodes that missed writes among the survivors, so the reads depend on repair.
+/// Leaves the nodes that missed writes among the survivors, so the reads depend on hints and repair.
 const DESTROYED_NODES: [usize; 4] = [0, 2, 5, 10];
 const STEP_TIMEOUT: Duration = Duration::from_mins(10);
 
@@ -111,10 +112,39 @@ impl Demo {
         cluster.set_fault("all", &faults).await?;
         screen.print_note(&format!("Every disk is capped at {DISK_MB_S} MB/s."));
         screen.print_fault("3% of shard writes are delayed by 1 s");
-        cluster.set_fault(&cluster.nodes[SLOW_NODE].disks[0].id, "--bandwidth 1MB").await?;
-        screen.set_condition(SLOW_NODE, Condition::Slow);
-        screen.print_fault(&format!("The disk of node {SLOW_NODE} drops to 1 MB/s"));
         Ok(())
+    }
+
+    async fn set_disk_speed(&self, node: usize, mb_s: usize, condition: Condition) -> Result<()> {
+        let disk = &self.cluster.nodes[node].disks[0];
+        self.cluster.set_fault(&disk.id, &format!("--bandwidth {mb_s}MB")).await?;
+        self.screen.set_condition(node, condition);
+        Ok(())
+    }
+
+    /// Moves the slow disk and kills a node, as the uploads of `bars` progress.
+    async fn run_faults(&self, bars: &[ProgressBar]) -> Result<()> {
+        let Self { cluster, screen, .. } = self;
+        let wait_for_percent = async |percent: u64| {
+            let count_bytes = || bars.iter().map(ProgressBar::position).sum::<u64>();
+            let is_due = || async { Ok(count_bytes() >= self.get_total_size() * percent / 100) };
+            wait_until_within(STEP_TIMEOUT, &format!("{percent}% is uploaded"), is_due).await
+        };
+        for (index, node) in SLOW_NODES.into_iter().enumerate() {
+            wait_for_percent((100 * index / SLOW_NODES.len()) as u64).await?;
+            if let Some(&previous) = SLOW_NODES[..index].last() {
+                self.set_disk_speed(previous, DISK_MB_S, Condition::Healthy).await?;
+            }
+            self.set_disk_speed(node, 1, Condition::Slow).await?;
+            screen.print_fault(&match index {
+                0 => format!("The disk of node {node} drops to 1 MB/s"),
+                _ => format!("That disk recovers, and the one of node {node} drops to 1 MB/s"),
+            });
+        }
+        wait_for_percent(75).await?;
+        screen.set_condition(CRASHED_NODE, Condition::Down);
+        screen.print_fault(&format!("Node {CRASHED_NODE} is killed in mid-upload"));
+        cluster.kill_node(CRASHED_NODE).await
     }
 
     async fn upload_masters(&self) -> Result<()> {
@@ -126,15 +156,7 @@ impl Demo {
         let uploads = masters.iter().zip(&bars);
         let uploads =
             uploads.map(|(&(key, content), bar)| upload_master(&client, key, content, bar));
-        let crash_node = async {
-            let count_bytes = || bars.iter().map(ProgressBar::position).sum::<u64>();
-            let is_due = || async { Ok(count_bytes() >= total_size / 2) };
-            wait_until_within(STEP_TIMEOUT, "half of the data is uploaded", is_due).await?;
-            screen.set_condition(CRASHED_NODE, Condition::Down);
-            screen.print_fault(&format!("Node {CRASHED_NODE} is killed in mid-upload"));
-            cluster.kill_node(CRASHED_NODE).await
-        };
-        tokio::try_join!(try_join_all(uploads), crash_node)?;
+        tokio::try_join!(try_join_all(uploads), self.run_faults(&bars))?;
         screen.remove_bars(&bars);
         screen.print_success(&format!(
             "{} masters completed at {:.0} MB/s; 12 healthy disks would allow {} MB/s",
@@ -160,7 +182,7 @@ impl Demo {
         cluster.start_node(CRASHED_NODE).await?;
         cluster.clear_fault("all").await?;
         screen.set_condition(CRASHED_NODE, Condition::Healthy);
-        screen.set_condition(SLOW_NODE, Condition::Healthy);
+        SLOW_NODES.into_iter().for_each(|node| screen.set_condition(node, Condition::Healthy));
         let is_repaired = || async { Ok(update_bars().await? == SET_SIZE) };
         wait_until_within(STEP_TIMEOUT, "every master has 12 holders", is_repaired).await?;
         cluster.wait_until_healthy().await?;
@@ -168,6 +190,12 @@ impl Demo {
         screen.print_success(&format!(
             "From as few as {initial_holder_count} disks, every master is on all 12 after {:.1?}",
             start.elapsed()
+        ));
+        let metrics = cluster.get_metrics().await?;
+        screen.print_note(&format!(
+            "{} missed shards came from the gateways' memory, and {} had to be rebuilt.",
+            metrics.sum_values("barrow_hints_delivered_total"),
+            metrics.sum_values("barrow_shards_rebuilt_total"),
         ));
         Ok(())
     }
