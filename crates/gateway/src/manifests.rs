@@ -31,6 +31,8 @@ pub struct StoredManifest {
     receipts: ManifestReceipts,
     pending: MemberSet,
     full: MemberSet,
+    /// Stragglers get at least this long, within [`MAX_STRAGGLER_WAIT`].
+    queue_delay: Duration,
     replies: MemberReplies<StartVector>,
 }
 
@@ -41,7 +43,21 @@ impl StoredManifest {
         let receipts =
             ManifestReceipts::new(set.id, ManifestHash::from_encoded(&call.encoded_manifest));
         let replies = set.call_members(members, &call);
-        Self { set, upload, receipts, pending: members, full: MemberSet::EMPTY, replies }
+        Self {
+            set,
+            upload,
+            receipts,
+            pending: members,
+            full: MemberSet::EMPTY,
+            queue_delay: Duration::ZERO,
+            replies,
+        }
+    }
+
+    /// Also waits for the stragglers that are only queued. On a saturated set, the queues of healthy
+    /// disks differ by seconds.
+    pub(crate) fn with_queue_delay(self) -> Self {
+        Self { queue_delay: self.set.predict_healthy_delay(self.pending), ..self }
     }
 
     pub fn get_members(&self) -> MemberSet {
@@ -64,7 +80,7 @@ impl StoredManifest {
 
     /// Waits a bounded time for the members that are neither slow nor failed.
     pub(crate) async fn wait_for_stragglers(&mut self, upload_duration: Duration) {
-        let wait = upload_duration.mul_f64(STRAGGLER_WAIT_SHARE);
+        let wait = upload_duration.mul_f64(STRAGGLER_WAIT_SHARE).max(self.queue_delay);
         let deadline = Instant::now() + wait.clamp(MIN_STRAGGLER_WAIT, MAX_STRAGGLER_WAIT);
         while Instant::now() < deadline {
             let health = self.set.get_health();

@@ -169,7 +169,7 @@ impl Put {
             return self.confirm_repeat(&self.summarize_body(md5, checksum)).await;
         };
         let (upload, transfer_start) = (self.key.get_upload_ref(upload_id), Instant::now());
-        let part = self.key.set.write_only_part(upload, permit, body).await?;
+        let (part, hint_trigger) = self.key.set.write_only_part(upload, permit, body).await?;
         if let Some(watch) = &self.request.watch {
             watch.record_transfer(transfer_start.elapsed());
         }
@@ -178,7 +178,7 @@ impl Put {
         let summary = self.summarize_body(part.info.md5, checksum);
         let additional_crc64 = compute_additional_crc64(&summary.checksum, from_ref(&part.info));
 
-        let manifest = Manifest::new(key.name.clone(), upload_id, vec![part.info]);
+        let manifest = Manifest::new(key.name.clone(), upload_id, vec![part.info.clone()]);
         let mut manifest =
             StoredManifest::send_manifest(key, &manifest, part.holders | part.pending);
         // The disks store the manifest meanwhile.
@@ -198,6 +198,7 @@ impl Put {
         permit.record_commit();
         let published = self.publish_object(epoch, policy, object, Some(receipts), body).await?;
         manifest.record_late_holders();
+        hint_trigger.create_hints(part.info);
         Ok(published)
     }
 

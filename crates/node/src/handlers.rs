@@ -7,8 +7,8 @@ use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
-    GetGatewayLoad, IsPutRunning, ListQuotaReports, ReportQuotaUsage, ScanIndexes, SetFaultErrno,
-    StartRepair,
+    GetGatewayLoad, IsPutRunning, ListQuotaReports, PredictHintDelivery, ReportQuotaUsage,
+    ScanIndexes, SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::encoding::encode_value;
@@ -107,6 +107,12 @@ impl NodeHandler<ControlScrub> for Node {
                 replica.scrubber.request_pass();
             }
         }
+    }
+}
+
+impl NodeHandler<PredictHintDelivery> for Node {
+    async fn handle_call(self: &Arc<Self>, _: PredictHintDelivery) -> Duration {
+        self.cluster.predict_hint_delivery().await.unwrap_or_default()
     }
 }
 

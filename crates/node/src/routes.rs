@@ -114,6 +114,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, OfferHints>();
     router.add_stream_call::<Replica, WriteHint>();
     router.add_disk_call::<Replica, AwaitHints>();
+    router.add_node_call::<PredictHintDelivery>();
 
     router.add_disk_call::<Replica, CancelShard>();
     router.add_stream_call::<Replica, WriteShard>();

@@ -1,12 +1,14 @@
-//! Decides whether the disk is slow, by comparing its [`WriteEstimate`] with those of its peers.
-//! It sleeps while the disk is idle.
+//! Decides whether the disk is slow, which means that it keeps lagging behind its peers. Writes do
+//! not wait for that decision. The monitor sleeps while the disk is idle.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::WriteEstimate;
 use barrow_protocol::messages::Ping;
-use barrow_set_client::compute_median;
+use barrow_set_client::{
+    MIN_LAG, MIN_RATE_RATIO, compute_median_estimate, compute_rate_ratio, is_lagging,
+};
 use barrow_types::MemberSet;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
@@ -19,39 +21,31 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const PEER_RATE_RETENTION: Duration = Duration::from_secs(5);
 /// A disk that gets no shard for this long is no longer known to be slow.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A disk is slow below this share of its peers' median rate. The set waits for a faster one.
-const SLOW_RATE_RATIO: f64 = 0.87;
-/// A disk whose delay exceeds the median by less holds up no part, whatever its rate.
-const MIN_LAG: Duration = Duration::from_millis(500);
-/// A disk is slow only once it has lost this much time. A brief dip, as during a checkpoint, would
-/// otherwise cost a healthy disk shards. See journal/false-exclusions.md.
-const MIN_LOST_TIME: Duration = Duration::from_millis(250);
-/// The comparisons in a row that change the state.
-const CONFIRMATION_COUNT: usize = 2;
+/// A disk is slow once it has lost this much time, compared with one at [`MIN_RATE_RATIO`]. The rate
+/// of a healthy disk dips for shorter, as during a checkpoint. See journal/false-exclusions.md.
+const SLOW_LOST_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
     let worker = replica.workers.register_worker("speed-monitor");
     loop {
         replica.activity.shard_started.notified().await;
         let (mut classifier, mut peers) = (Classifier::default(), None::<(WriteEstimate, Instant)>);
-        let mut group_interval = Duration::ZERO;
         while replica.activity.has_recent_shard(IDLE_TIMEOUT)
             || replica.disk.count_announced_bytes(Duration::MAX) > 0
         {
             sleep(CHECK_INTERVAL).await;
             let own = replica.disk.get_report().writes;
-            group_interval = group_interval.max(replica.disk.get_group_interval());
             let recent = peers.filter(|(_, time)| time.elapsed() < PEER_RATE_RETENTION);
-            let is_plainly_normal =
-                own.delay < MIN_LAG || recent.is_some_and(|(median, _)| !is_slower(own, median));
-            if is_plainly_normal && !classifier.is_slow {
+            let has_peer_rate =
+                recent.is_some_and(|(median, _)| compute_rate_ratio(own, median) >= MIN_RATE_RATIO);
+            if (own.delay < MIN_LAG || has_peer_rate) && !classifier.is_slow() {
                 classifier = Classifier::default();
                 worker.record_success();
             } else if let Some(median) = worker.track_run(read_peer_median(&replica)).await {
                 peers = Some((median, Instant::now()));
                 let own = replica.disk.get_report().writes;
-                classifier.record_comparison(own, median, group_interval);
-                publish_state(&replica, classifier.is_slow);
+                classifier.record_comparison(own, median);
+                publish_state(&replica, classifier.is_slow());
             }
         }
         publish_state(&replica, false);
@@ -67,10 +61,7 @@ async fn read_peer_median(replica: &Replica) -> Result<WriteEstimate, &'static s
     let replies: Vec<_> = replies.collect().await;
     let estimates =
         replies.iter().filter_map(|(_, reply)| Some(reply.as_ref().ok()?.report.writes));
-    let delay = compute_median(estimates.clone().map(|it| it.delay));
-    let rate = compute_median(estimates.map(|it| it.bytes_per_second));
-    let (delay, bytes_per_second) = delay.zip(rate).ok_or("no peer answers promptly")?;
-    Ok(WriteEstimate { delay, bytes_per_second })
+    compute_median_estimate(estimates).ok_or("no peer answers promptly")
 }
 
 fn publish_state(replica: &Replica, is_slow: bool) {
@@ -88,41 +79,26 @@ fn publish_state(replica: &Replica, is_slow: bool) {
     }
 }
 
-fn is_slower(own: WriteEstimate, median: WriteEstimate) -> bool {
-    (own.bytes_per_second as f64) < SLOW_RATE_RATIO * median.bytes_per_second as f64
-}
-
 #[derive(Default)]
 struct Classifier {
-    is_slow: bool,
-    /// The latest comparisons that all contradict `is_slow`.
-    contradiction_count: usize,
-    /// How much less than a disk at [`SLOW_RATE_RATIO`] it wrote during those, in its peers' time.
+    /// How much less than a disk at [`MIN_RATE_RATIO`] it has written since it began to lag, in the
+    /// time that its peers need for that.
     lost_time: Duration,
 }
 
 impl Classifier {
-    /// The estimates of a disk that commits in groups swing within each `group_interval`, and every
-    /// disk that is wrongly skipped costs rebuilds. So it is slow only once it has lost half of one.
-    fn record_comparison(
-        &mut self,
-        own: WriteEstimate,
-        median: WriteEstimate,
-        group_interval: Duration,
-    ) {
+    fn is_slow(&self) -> bool {
+        self.lost_time >= SLOW_LOST_TIME
+    }
+
+    fn record_comparison(&mut self, own: WriteEstimate, median: WriteEstimate) {
+        let deficit = MIN_RATE_RATIO - compute_rate_ratio(own, median);
         // Uploads skip a slow disk until its lag is small, so only its rate shows a recovery.
-        let is_lagging = self.is_slow || own.delay.saturating_sub(median.delay) >= MIN_LAG;
-        let is_slow = is_lagging && is_slower(own, median);
-        if is_slow != self.is_slow {
-            let ratio = own.bytes_per_second as f64 / median.bytes_per_second.max(1) as f64;
-            self.contradiction_count += 1;
-            self.lost_time += CHECK_INTERVAL.mul_f64((SLOW_RATE_RATIO - ratio).max(0.0));
-            let is_brief = is_slow && self.lost_time < MIN_LOST_TIME.max(group_interval / 2);
-            if self.contradiction_count < CONFIRMATION_COUNT || is_brief {
-                return;
-            }
-        }
-        *self = Self { is_slow, ..Self::default() };
+        self.lost_time = if is_lagging(own, median) || self.is_slow() && deficit > 0.0 {
+            self.lost_time + CHECK_INTERVAL.mul_f64(deficit)
+        } else {
+            Duration::ZERO
+        };
     }
 }
 
@@ -130,46 +106,32 @@ impl Classifier {
 mod tests {
     use super::*;
 
-    /// Each of `loads` is a rate in percent of the peers', and a lag behind them in seconds.
-    fn classify_loads(loads: &[(u64, u64)]) -> bool {
-        classify_grouped_loads(loads, Duration::ZERO)
-    }
-
-    fn classify_grouped_loads(loads: &[(u64, u64)], group_interval: Duration) -> bool {
+    /// Each of `loads` is a rate in percent of the peers', a lag behind them in seconds, and the
+    /// number of checks for which those last.
+    fn classify_loads(loads: &[(u64, u64, usize)]) -> bool {
         let median = WriteEstimate { delay: Duration::from_secs(30), bytes_per_second: 100 };
         let mut classifier = Classifier::default();
-        for &(bytes_per_second, lag_seconds) in loads {
+        for &(bytes_per_second, lag_seconds, check_count) in loads {
             let delay = median.delay + Duration::from_secs(lag_seconds);
-            classifier.record_comparison(
-                WriteEstimate { delay, bytes_per_second },
-                median,
-                group_interval,
-            );
+            let own = WriteEstimate { delay, bytes_per_second };
+            (0..check_count).for_each(|_| classifier.record_comparison(own, median));
         }
-        classifier.is_slow
+        classifier.is_slow()
     }
 
     #[test]
     fn disk_is_slow_only_if_it_stays_both_slower_and_behind() {
-        assert!(classify_loads(&[(10, 1); 2]));
-        assert!(classify_loads(&[(80, 1); 15]));
-        assert!(!classify_loads(&[(80, 1); 10]));
-        assert!(!classify_loads(&[(90, 100); 10]));
-        assert!(!classify_loads(&[(10, 0); 10]));
-        assert!(!classify_loads(&[(10, 5), (100, 5), (10, 5)]));
-    }
-
-    #[test]
-    fn disk_that_commits_in_groups_is_slow_sooner_the_slower_it_is() {
-        let interval = Duration::from_secs(2);
-        assert!(!classify_grouped_loads(&[(60, 2); 8], interval));
-        assert!(classify_grouped_loads(&[(60, 2); 16], interval));
-        assert!(classify_grouped_loads(&[(1, 2); 5], interval));
+        assert!(classify_loads(&[(10, 1, 6)]));
+        assert!(classify_loads(&[(60, 1, 16)]));
+        assert!(!classify_loads(&[(60, 1, 8)]));
+        assert!(!classify_loads(&[(90, 100, 100)]));
+        assert!(!classify_loads(&[(10, 0, 100)]));
+        assert!(!classify_loads(&[(10, 5, 4), (100, 5, 1), (10, 5, 4)]));
     }
 
     #[test]
     fn slow_disk_recovers_by_its_rate_and_not_by_its_lag() {
-        assert!(classify_loads(&[(10, 1), (10, 1), (10, 1), (50, 0), (50, 0)]));
-        assert!(!classify_loads(&[(10, 1), (10, 1), (10, 1), (95, 9), (95, 9)]));
+        assert!(classify_loads(&[(10, 1, 6), (50, 0, 10)]));
+        assert!(!classify_loads(&[(10, 1, 6), (95, 9, 1)]));
     }
 }

@@ -23,10 +23,10 @@ impl DiskHandler<ClaimShard> for Replica {
             return Ok(Claim::Committed);
         }
         let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
+        let is_slow = self.disk.get_report().is_slow;
         if inventory.in_progress.contains(&(part.number, part.version))
             || upload.list_registers().into_iter().any(is_unrecorded)
-            || self.is_accepting_hints()
-                && self.hint_offers.lock().expects_hint(upload, part.number)
+            || self.hint_offers.lock().expects_hint(upload, part.number, is_slow)
         {
             return Ok(Claim::Busy);
         }

@@ -44,7 +44,10 @@ pub use client::{MemberReplies, SetClient};
 pub use cluster::{ABSENCE_TIMEOUT, Cluster, ClusterOptions, SharedRead, UpgradeError};
 pub use counted_time::CLOCK_STORE_INTERVAL;
 pub use error::CallError;
-pub use health::{SetHealth, compute_median};
+pub use health::{
+    MIN_LAG, MIN_RATE_RATIO, SetHealth, compute_median, compute_median_estimate,
+    compute_rate_ratio, is_lagging,
+};
 pub use peer_clocks::PeerClocks;
 pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
@@ -55,6 +58,7 @@ pub use resources::new_queues::NewQueue;
 pub use resources::proposer_locks::run_as_deferrable;
 pub use retry::{Retry, extend_deadline, inherit_deadline, run_with_deadline};
 pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
+pub use write::fanout::HintTrigger;
 pub use write::ordering::StoredAttempt;
 pub use write::request::PartRequest;
 pub use write::resolve::ResolvedParts;

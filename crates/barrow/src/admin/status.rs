@@ -158,6 +158,14 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
     let uploads = describe_holders(cluster.uploads_by_live_holders, 0);
     writeln!(output, "Uploads  {uploads}{omission}")?;
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
+    let hint_counts = list_disks(cluster).map(|disk| disk.hint_count).filter(|&count| count > 0);
+    if let disk_count @ 1.. = hint_counts.clone().count() {
+        let hint_count: usize = hint_counts.sum();
+        writeln!(
+            output,
+            "Hints    {hint_count} missed shards are on their way to {disk_count} disks"
+        )?;
+    }
     writeln!(output, "Repair   {}", describe_repair(cluster))?;
     writeln!(output, "Scrub    {}", describe_scrub(cluster))?;
     for backlog in &report.delivery_backlogs {

@@ -149,6 +149,33 @@ async fn retry_replaces_a_lost_stream_by_a_disk_that_starts_after_the_other_comm
 }
 
 #[tokio::test]
+async fn first_attempt_replaces_two_lost_streams_by_a_disk_that_returns() -> Result<()> {
+    let (cluster, _) = start_cluster().await?;
+    let (client, content) = (create_client_without_retries(&cluster)?, Content::new(1, PART_SIZE));
+    let upload = client.create_upload(BUCKET, "master").await?;
+    cluster.kill_nodes(10..12).await?;
+    // The gateway learns from this part which disks are down.
+    let first_part = client.upload_part(&upload, 1, content).await?;
+    for disk in &cluster.list_disks()[8..10] {
+        cluster.set_fault(&disk.id, "--straggle-rate 1 --straggle-delay 1h").await?;
+    }
+    let replace_disks = async {
+        let count_shards = || {
+            let disks = cluster.list_disks().into_iter().take(8);
+            disks.map(|disk| disk.find_files("shard").len()).sum::<usize>()
+        };
+        wait_until("8 disks have committed both parts", || async { Ok(count_shards() == 16) })
+            .await?;
+        cluster.kill_nodes(8..10).await?;
+        cluster.start_node(10).await
+    };
+    let send_part = async { Ok(client.upload_part(&upload, 2, content).await?) };
+    let (second_part, ()) = tokio::try_join!(send_part, replace_disks)?;
+    client.complete_upload(&upload, &[first_part, second_part]).await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn masters_complete_although_their_quorum_needs_disks_with_io_errors() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     for disk in &cluster.list_disks()[..4] {

@@ -22,6 +22,12 @@ async fn wait_for_twelve_holders(cluster: &Cluster, key: &str) -> Result<()> {
     wait_until("the object has 12 holders", has_twelve).await
 }
 
+/// Restarts `gateway`, so that only rebuilds can restore the shards that disks have missed.
+async fn discard_hints(cluster: &Cluster, gateway: usize) -> Result<()> {
+    cluster.kill_node(gateway).await?;
+    cluster.start_node(gateway).await
+}
+
 /// Uploads 16 parts, and returns how many shards were not sent to their disk.
 async fn count_skipped_shards(cluster: &Cluster, client: &Client, upload: &Upload) -> Result<f64> {
     let initial_count = get_total(cluster, "barrow_write_skipped_shards_total").await?;
@@ -89,6 +95,7 @@ async fn backfill_restores_common_holders_before_complete() -> Result<()> {
     for (payload, (number, nodes)) in content.split_parts(PART_SIZE).zip([(1, 0..3), (2, 3..6)]) {
         cluster.kill_nodes(nodes.clone()).await?;
         parts.push(client.upload_part(&upload, number, payload).await?);
+        discard_hints(&cluster, 11).await?;
         cluster.start_nodes(nodes).await?;
         cluster.wait_until_healthy().await?;
     }
@@ -97,6 +104,7 @@ async fn backfill_restores_common_holders_before_complete() -> Result<()> {
         Ok((0..2).all(|index| inspection["parts"][index]["holders"].get(11).is_some()))
     })
     .await?;
+    assert_eq!(get_total(&cluster, "barrow_hints_delivered_total").await?, 0.0);
     client.complete_upload(&upload, &parts).await?;
     Ok(client.verify_object(BUCKET, "master", content).await?)
 }
@@ -164,6 +172,7 @@ async fn long_rebuilds_for_complete_do_not_make_their_target_slow() -> Result<()
         cluster.kill_nodes(nodes.clone()).await?;
         let upload_part = |number| client.upload_part(&upload, number, Content::new(1, MIB));
         parts.extend(try_join_all(numbers.map(upload_part)).await?);
+        discard_hints(&cluster, 11).await?;
         cluster.start_nodes(nodes).await?;
         cluster.wait_until_healthy().await?;
     }
@@ -181,6 +190,8 @@ async fn long_rebuilds_for_complete_do_not_make_their_target_slow() -> Result<()
     let initial_count = get_total(&cluster, "barrow_write_dropped_shards_total").await?;
     tokio::try_join!(client.send(&paused), complete_upload)?;
     assert_eq!(get_total(&cluster, "barrow_write_dropped_shards_total").await?, initial_count);
+    assert!(get_total(&cluster, "barrow_shards_rebuilt_total").await? > 0.0);
+    assert_eq!(get_total(&cluster, "barrow_hints_delivered_total").await?, 0.0);
     Ok(())
 }
 

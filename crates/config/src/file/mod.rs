@@ -138,6 +138,8 @@ pub struct StoreConfig {
     pub scrub: ScrubConfig,
     pub garbage: GarbageConfig,
     pub storage: StorageConfig,
+    /// A copy of `cluster.drain_timeout`.
+    pub drain_timeout: std::time::Duration,
     /// The directories of all nodes' disks and spares, for messages.
     pub disk_directories: BTreeMap<DiskId, String>,
 }
@@ -190,6 +192,7 @@ impl Config {
             disks.zip(config.list_directories().map(|path| path.display().to_string()))
         });
         let disk_directories = directories.collect();
+        let drain_timeout = file.cluster.drain_timeout;
         let ConfigFile { placement, write, read, repair, scrub, garbage, storage, .. } = file;
         Ok(Self {
             path: path.to_owned(),
@@ -210,6 +213,7 @@ impl Config {
                 scrub,
                 garbage,
                 storage,
+                drain_timeout,
                 disk_directories,
             },
             targets,

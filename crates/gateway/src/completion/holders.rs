@@ -11,8 +11,9 @@ use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Rebuild, Retry};
-use barrow_types::version::Feature;
-use barrow_types::{Manifest, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch};
+use barrow_types::{
+    Manifest, MemberIndex, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch,
+};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -27,9 +28,12 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
-/// How long Complete waits for the hints of healthy members that its quorum does not need. It exceeds
-/// the write delay of a saturated disk. Repair makes a member a holder if its hints arrive later.
-const OPTIONAL_HINT_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long Complete waits for the hints of members that its quorum does not need. It exceeds the
+/// write delay of a saturated disk. Repair makes a member a holder if its hints arrive later.
+const OPTIONAL_HINT_TIMEOUT: Duration = Duration::from_secs(8);
+/// It waits for such a member only if that lacks at most one in this many parts. Expedited hints slow
+/// the set down, so this bounds what a further holder can cost.
+const OPTIONAL_HINT_DIVISOR: usize = 8;
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
@@ -105,7 +109,7 @@ impl<'a> HolderSearch<'a> {
     }
 
     /// Waits up to [`REVIEW_INTERVAL`] for the hints of `candidates`, and briefly for those of other
-    /// healthy `respondents`. Returns whether any were expected, which makes `parts` obsolete.
+    /// healthy `respondents` that lack few. Returns whether any were expected, which makes `parts` obsolete.
     async fn wait_for_hints(
         &self,
         parts: &[ResolvedPart],
@@ -113,19 +117,23 @@ impl<'a> HolderSearch<'a> {
         candidates: MemberSet,
     ) -> bool {
         let (set, started_at) = (&self.key.set, Instant::now());
-        let select_missing =
-            |members, part: &ResolvedPart| members | part.select_missing(respondents);
-        let mut awaited = parts.iter().fold(MemberSet::EMPTY, select_missing);
+        // A hint that is being written counts as missing, because it may wait behind a long queue.
+        let count_missing =
+            |member| parts.iter().filter(|part| !part.holders.contains(member)).count();
+        let max_optional_count = parts.len().div_ceil(OPTIONAL_HINT_DIVISOR);
+        let is_awaited = |&member: &MemberIndex| match count_missing(member) {
+            0 => false,
+            count => candidates.contains(member) || count <= max_optional_count,
+        };
+        let mut awaited: MemberSet = respondents.iter().filter(is_awaited).collect();
         let mut has_waited = false;
-        while set.has_feature(Feature::HINTS) && started_at.elapsed() < REVIEW_INTERVAL {
+        while started_at.elapsed() < REVIEW_INTERVAL {
             let health = set.get_health();
             let optional = match Instant::now() < self.optional_hint_deadline {
                 true => respondents - health.slow - health.failed,
                 false => MemberSet::EMPTY,
             };
-            awaited = set
-                .expedite_hints(self.upload, awaited & (candidates | optional), candidates)
-                .await;
+            awaited = set.expedite_hints(self.upload, awaited & (candidates | optional)).await;
             if awaited.is_empty() {
                 break;
             }
@@ -210,11 +218,17 @@ impl<'a> HolderSearch<'a> {
         if let Some(failure) = results.into_iter().find_map(Result::err) {
             return if has_progress { Ok(None) } else { Err(failure) };
         }
-        if has_skipped_parts {
+        // A member that has been offered hints since the round began has refused their rebuilds.
+        let incomplete = parts.iter().map(|part| part.select_missing(candidates));
+        let incomplete = incomplete.fold(MemberSet::EMPTY, |all, members| all | members);
+        if has_skipped_parts
+            || !self.key.set.expedite_hints(self.upload, incomplete).await.is_empty()
+        {
             return Ok(None);
         }
 
-        let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates);
+        let mut stored =
+            StoredManifest::send_manifest(self.key, manifest, candidates).with_queue_delay();
         match stored.wait_for_quorum().await {
             Ok(()) => Ok(Some(stored)),
             Err(error) => Err(RoundFailure::Members(candidates - stored.get_members(), error)),

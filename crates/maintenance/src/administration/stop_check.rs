@@ -1,7 +1,7 @@
 //! Decides whether the cluster serves every request without some of its nodes.
 
 use barrow_disk::DiskState;
-use barrow_protocol::messages::{AssessStop, StopImpact};
+use barrow_protocol::messages::{AssessStop, PredictHintDelivery, StopImpact};
 use barrow_protocol::reports::{DiskStatus, NodeStatus};
 use barrow_set_client::SetClient;
 use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE, SetId, WRITE_QUORUM};
@@ -39,17 +39,33 @@ impl Administration {
             let stopping: MemberSet = (0..SET_SIZE).filter(is_stopping).collect();
             (!stopping.is_empty()).then(|| check_set(set, &nodes, stopping, min_holders))
         });
-        let unaffected = StopCheck {
-            can_stop: true,
+        let hint_checks = stopping_nodes.iter().map(|&node| self.describe_hint_backlog(node));
+        let reasons = Vec::from_iter(join_all(hint_checks).await.into_iter().flatten());
+        let without_sets = StopCheck {
+            can_stop: reasons.is_empty(),
             remaining_disk_count: SET_SIZE,
             fewest_holders: Some(SET_SIZE),
-            reasons: Vec::new(),
+            reasons,
         };
-        join_all(checks).await.into_iter().fold(unaffected, |total, check| StopCheck {
+        join_all(checks).await.into_iter().fold(without_sets, |total, check| StopCheck {
             can_stop: total.can_stop && check.can_stop,
             remaining_disk_count: total.remaining_disk_count.min(check.remaining_disk_count),
             fewest_holders: total.fewest_holders.min(check.fewest_holders),
             reasons: [total.reasons, check.reasons].concat(),
+        })
+    }
+
+    /// Returns a reason if `node` needs over half of its drain timeout to deliver its hints. Its running
+    /// requests may take the other half. A node that does not answer has no hints that can be delivered.
+    async fn describe_hint_backlog(&self, node: NodeId) -> Option<String> {
+        let delivery_time = self.cluster.call_node(node, &PredictHintDelivery).await.ok()?;
+        let drain_timeout = self.cluster.config.drain_timeout;
+        (delivery_time > drain_timeout / 2).then(|| {
+            format!(
+                "{} needs {delivery_time:.0?} to deliver the shards that disks have missed, which is \
+                 over half of cluster.drain_timeout ({drain_timeout:?})",
+                self.cluster.get_map().get_node(node).name
+            )
         })
     }
 

@@ -1,13 +1,14 @@
 //! The delivery of hints: shards of acknowledged parts that a gateway keeps for a disk that missed
 //! them. All of these messages need [`Feature::HINTS`](barrow_types::version::Feature::HINTS).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_disk::STALL_THRESHOLD;
 use barrow_types::{NodeId, PartInfo, PartNumber, UploadRef};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{DiskCall, StreamCall};
+use crate::envelope::{DiskCall, NodeCall, StreamCall};
 
 /// The mean time between two offers of one gateway to one disk.
 pub const HINT_OFFER_INTERVAL: Duration = Duration::from_millis(200);
@@ -19,22 +20,28 @@ pub const MAX_HINT_SHARE_PERCENT: u8 = 50;
 #[derive(Serialize, Deserialize)]
 pub struct OfferHints {
     pub gateway: NodeId,
-    /// Includes the hints that are being sent.
-    pub parts: Vec<(UploadRef, Vec<PartNumber>)>,
+    pub uploads: Vec<OfferedUpload>,
     /// The size of the hints that are being sent.
     pub sending_bytes: u64,
     /// The share of a saturated disk that the gateway requests for the hints of all gateways.
     pub share_percent: u8,
 }
 
-/// The gateway may start hints while it has started fewer bytes than the applicable limit.
-#[derive(Default, Serialize, Deserialize)]
+/// The hints that one gateway has of one upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferedUpload {
+    pub upload: UploadRef,
+    /// Includes the hints that are being sent.
+    pub part_numbers: BTreeSet<PartNumber>,
+    /// The size of those that are not being sent.
+    pub waiting_bytes: u64,
+}
+
+/// The hints that the gateway may send now.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HintGrant {
-    pub limit_bytes: u64,
-    /// The offered uploads for which a Complete has waited. Their hints go first.
-    pub awaited_uploads: Vec<UploadRef>,
-    /// Replaces `limit_bytes` for the hints of `awaited_uploads`.
-    pub awaited_limit_bytes: u64,
+    /// The gateway starts hints of each upload until they have at least that many bytes.
+    pub uploads: Vec<(UploadRef, u64)>,
 }
 
 impl DiskCall for OfferHints {
@@ -57,17 +64,23 @@ impl StreamCall for WriteHint {
     const METHOD: &str = "hints.write";
 }
 
-/// Tells a disk that a Complete waits for the hints of an upload.
+/// Tells a disk that a Complete waits for the hints of an upload. They then get its largest share.
 #[derive(Serialize, Deserialize)]
-pub struct AwaitHints {
-    pub upload: UploadRef,
-    /// Whether the Complete's quorum needs this disk, which then gives the hints its largest share.
-    pub is_required: bool,
-}
+pub struct AwaitHints(pub UploadRef);
 
 impl DiskCall for AwaitHints {
     const METHOD: &str = "hints.await";
     const TIMEOUT: Duration = Duration::from_secs(1);
     /// Whether the disk expects more of them.
     type Reply = bool;
+}
+
+/// Asks a gateway how long it would take to deliver its hints if it stopped now.
+#[derive(Serialize, Deserialize)]
+pub struct PredictHintDelivery;
+
+impl NodeCall for PredictHintDelivery {
+    const METHOD: &str = "hints.predict_delivery";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = Duration;
 }

@@ -30,8 +30,7 @@ impl DiskHandler<OfferHints> for Replica {
 
 impl DiskHandler<AwaitHints> for Replica {
     async fn handle_call(self: &Arc<Self>, call: AwaitHints) -> DiskResult<bool> {
-        Ok(self.is_accepting_hints()
-            && self.hint_offers.lock().await_upload(call.upload, call.is_required))
+        Ok(self.hint_offers.lock().await_upload(call.0))
     }
 }
 
@@ -51,12 +50,6 @@ impl StreamHandler<WriteHint> for Replica {
 }
 
 impl Replica {
-    /// Returns whether offered hints are certain to get a share of the disk. A slow disk takes them only
-    /// with spare capacity, so no rebuild waits for them.
-    pub(crate) fn is_accepting_hints(&self) -> bool {
-        !self.disk.get_report().is_slow
-    }
-
     /// Succeeds without a write if the disk has the shard, or that of a later body.
     async fn receive_hint(
         &self,

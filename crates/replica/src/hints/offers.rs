@@ -1,19 +1,17 @@
-//! The hints that gateways have offered to one disk, and the pace at which it accepts them, as a
-//! state machine without I/O.
+//! The hints that gateways have offered to one disk, as a state machine without I/O. It is the disk's
+//! one queue of hints, and decides their order and their pace.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use barrow_disk::{DiskReport, STALL_THRESHOLD, WriteEstimate};
-use barrow_protocol::messages::{HintGrant, MAX_HINT_SHARE_PERCENT, OfferHints};
+use barrow_protocol::messages::{HintGrant, MAX_HINT_SHARE_PERCENT, OfferHints, OfferedUpload};
 use barrow_types::{NodeId, PartNumber, UploadRef};
 use tokio::time::Instant;
 
 /// Hints may fill the disk's write queue up to this delay, whatever their share. A shorter queue
 /// means that clients leave capacity unused.
 const SPARE_CAPACITY_DELAY: Duration = Duration::from_secs(1);
-/// A Complete no longer requires this disk if it has not said so for this long.
-const WAIT_LIFETIME: Duration = Duration::from_secs(1);
 /// The shards of an awaited upload may be rebuilt if none of its hints has arrived for this long. It
 /// is twice the write delay of an overloaded disk.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,54 +30,83 @@ impl From<DiskReport> for WriteLoad {
 }
 
 struct Offer {
-    parts: BTreeMap<UploadRef, BTreeSet<PartNumber>>,
-    /// The bytes that the gateway was sending at the time of the offer.
+    uploads: BTreeMap<UploadRef, OfferedUpload>,
+    /// The bytes that the gateway was sending at the time of the offer, and those that it was granted.
     sending_bytes: u64,
     received_at: Instant,
 }
 
+/// An upload for whose hints a Complete waits.
 struct AwaitedUpload {
-    /// Until when the quorum of a Complete needs this disk.
-    required_until: Instant,
+    requested_at: Instant,
     /// When the wait began, or the upload's latest hint was stored.
     progressed_at: Instant,
+}
+
+impl AwaitedUpload {
+    fn has_timed_out(&self) -> bool {
+        self.requested_at >= self.progressed_at + PROGRESS_TIMEOUT
+    }
 }
 
 #[derive(Default)]
 pub struct HintOffers {
     offers: BTreeMap<NodeId, Offer>,
-    /// The offered uploads for which a Complete waits or has waited.
     awaited: BTreeMap<UploadRef, AwaitedUpload>,
     /// The bytes of the hints that the disk is receiving or writing.
     pub receiving_bytes: u64,
 }
 
 impl HintOffers {
-    /// Records `offer`, and returns how much its gateway may send.
+    /// Records `offer`, and returns the hints that its gateway may send.
     pub fn record_offer(&mut self, offer: OfferHints, load: WriteLoad) -> HintGrant {
-        let OfferHints { gateway, parts, sending_bytes, share_percent } = offer;
-        let parts: BTreeMap<_, _> = parts
-            .into_iter()
-            .map(|(upload, numbers)| (upload, numbers.into_iter().collect()))
-            .collect();
-        let awaited = self.awaited.iter().filter(|(upload, _)| parts.contains_key(upload));
-        let is_expedited =
-            awaited.clone().any(|(_, upload)| Instant::now() < upload.required_until);
-        let awaited_uploads = awaited.map(|(&upload, _)| upload).collect();
-        self.offers.insert(gateway, Offer { parts, sending_bytes, received_at: Instant::now() });
-        self.remove_expired_offers();
+        let OfferHints { gateway, uploads, sending_bytes, share_percent } = offer;
+        let uploads = uploads.into_iter().map(|offered| (offered.upload, offered)).collect();
+        self.offers.insert(gateway, Offer { uploads, sending_bytes, received_at: Instant::now() });
+        self.remove_expired_entries();
 
         // A quorum may need all that a slow disk can write.
-        let share_percent = if load.is_slow { 0 } else { share_percent };
-        let awaited_percent = if is_expedited { MAX_HINT_SHARE_PERCENT } else { share_percent };
-        HintGrant {
-            limit_bytes: self.compute_limit(load.writes, share_percent),
-            awaited_uploads,
-            awaited_limit_bytes: self.compute_limit(load.writes, awaited_percent),
+        let limit_bytes =
+            self.compute_limit(load.writes, if load.is_slow { 0 } else { share_percent });
+        let awaited_limit_bytes = self.compute_limit(load.writes, MAX_HINT_SHARE_PERCENT);
+        let queue = self.sort_uploads();
+        let offer = self.offers.get_mut(&gateway).expect("the offer was just inserted");
+        let (mut grant, mut preceding_bytes) = (HintGrant::default(), 0);
+        for (upload, waiting_bytes) in queue {
+            let is_awaited = self.awaited.contains_key(&upload);
+            let limit_bytes = if is_awaited { awaited_limit_bytes } else { limit_bytes };
+            if preceding_bytes >= limit_bytes {
+                break;
+            }
+            if let Some(offered) = offer.uploads.get_mut(&upload) {
+                let granted_bytes = offered.waiting_bytes.min(limit_bytes - preceding_bytes);
+                offered.waiting_bytes -= granted_bytes;
+                offer.sending_bytes += granted_bytes;
+                grant.uploads.push((upload, granted_bytes));
+            }
+            preceding_bytes += waiting_bytes;
         }
+        grant
     }
 
-    /// The disk writes its queue in order, so a share of the queue is that share of its rate.
+    /// Returns the uploads with the bytes that wait on all gateways. Awaited ones are first, in the
+    /// order of their creation, which is the same on all disks. Then follow those with the fewest
+    /// bytes, because the disk is a holder only once it has all of an upload.
+    fn sort_uploads(&self) -> Vec<(UploadRef, u64)> {
+        let mut waiting_bytes = BTreeMap::<UploadRef, u64>::new();
+        for offered in self.offers.values().flat_map(|offer| offer.uploads.values()) {
+            *waiting_bytes.entry(offered.upload).or_default() += offered.waiting_bytes;
+        }
+        let mut queue = Vec::from_iter(waiting_bytes.into_iter().filter(|&(_, bytes)| bytes > 0));
+        queue.sort_by_cached_key(|&(upload, bytes)| match self.awaited.contains_key(&upload) {
+            true => (0, upload.id.nonce),
+            false => (1, bytes),
+        });
+        queue
+    }
+
+    /// Returns how many more bytes of hints may start. The disk writes its queue in order, so a share
+    /// of the queue is that share of its rate.
     fn compute_limit(&self, writes: WriteEstimate, share_percent: u8) -> u64 {
         let to_bytes =
             |time: Duration| (time.as_secs_f64() * writes.bytes_per_second as f64) as u64;
@@ -94,18 +121,16 @@ impl HintOffers {
     }
 
     /// Records that a Complete waits for `upload`, and returns whether hints of it are expected.
-    pub fn await_upload(&mut self, upload: UploadRef, is_required: bool) -> bool {
-        self.remove_expired_offers();
-        if !self.offers.values().any(|offer| offer.parts.contains_key(&upload)) {
+    pub fn await_upload(&mut self, upload: UploadRef) -> bool {
+        self.remove_expired_entries();
+        if !self.offers.values().any(|offer| offer.uploads.contains_key(&upload)) {
             return false;
         }
         let now = Instant::now();
-        let first_wait = AwaitedUpload { required_until: now, progressed_at: now };
+        let first_wait = AwaitedUpload { requested_at: now, progressed_at: now };
         let awaited = self.awaited.entry(upload).or_insert(first_wait);
-        if is_required {
-            awaited.required_until = now + WAIT_LIFETIME;
-        }
-        !self.is_stalled(upload)
+        awaited.requested_at = now;
+        !awaited.has_timed_out()
     }
 
     pub fn record_stored_hint(&mut self, upload: UploadRef) {
@@ -114,29 +139,29 @@ impl HintOffers {
         }
     }
 
-    /// Returns whether a gateway is going to send the shard of part `number`.
-    pub fn expects_hint(&mut self, upload: UploadRef, number: PartNumber) -> bool {
-        self.remove_expired_offers();
-        let mut offered = self.offers.values().filter_map(|offer| offer.parts.get(&upload));
-        offered.any(|numbers| numbers.contains(&number)) && !self.is_stalled(upload)
+    /// Returns whether a gateway is going to send the shard of part `number`. A disk that `is_slow`
+    /// gives a share only to awaited uploads, so it may never get the others.
+    pub fn expects_hint(&mut self, upload: UploadRef, number: PartNumber, is_slow: bool) -> bool {
+        self.remove_expired_entries();
+        let mut offered = self.offers.values().filter_map(|offer| offer.uploads.get(&upload));
+        offered.any(|offered| offered.part_numbers.contains(&number))
+            && self.awaited.get(&upload).map_or(!is_slow, |awaited| !awaited.has_timed_out())
     }
 
     /// Returns the number of hints that gateways currently offer.
     pub fn count_hints(&mut self) -> usize {
-        self.remove_expired_offers();
-        self.offers.values().flat_map(|offer| offer.parts.values()).map(BTreeSet::len).sum()
+        self.remove_expired_entries();
+        let uploads = self.offers.values().flat_map(|offer| offer.uploads.values());
+        uploads.map(|offered| offered.part_numbers.len()).sum()
     }
 
-    fn is_stalled(&self, upload: UploadRef) -> bool {
-        let awaited = self.awaited.get(&upload);
-        awaited.is_some_and(|awaited| awaited.progressed_at.elapsed() >= PROGRESS_TIMEOUT)
-    }
-
-    fn remove_expired_offers(&mut self) {
+    fn remove_expired_entries(&mut self) {
         self.offers.retain(|_, offer| offer.received_at.elapsed() < STALL_THRESHOLD);
-        let offers = self.offers.values();
-        self.awaited
-            .retain(|upload, _| offers.clone().any(|offer| offer.parts.contains_key(upload)));
+        // After a timeout the Complete rebuilds shards, and no longer repeats its request.
+        self.awaited.retain(|upload, awaited| {
+            (awaited.has_timed_out() || awaited.requested_at.elapsed() < STALL_THRESHOLD)
+                && self.offers.values().any(|offer| offer.uploads.contains_key(upload))
+        });
     }
 }
 
@@ -147,54 +172,80 @@ mod tests {
 
     use super::*;
 
-    const UPLOAD: UploadRef =
-        UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce: 1 } };
+    fn create_upload(nonce: u64) -> UploadRef {
+        UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce } }
+    }
 
-    /// Offers part 1 with a share of 10% to a disk that writes 1,000 bytes per second.
-    fn send_offer(offers: &mut HintOffers, delay_ms: u64, is_slow: bool) -> HintGrant {
-        let parts = vec![(UPLOAD, vec![1])];
-        let offer = OfferHints { gateway: NodeId(0), parts, sending_bytes: 100, share_percent: 10 };
-        let writes =
-            WriteEstimate { delay: Duration::from_millis(delay_ms), bytes_per_second: 1000 };
-        offers.record_offer(offer, WriteLoad { writes, is_slow })
+    /// The disk writes 1,000 bytes per second.
+    fn create_load(delay_ms: u64, is_slow: bool) -> WriteLoad {
+        let delay = Duration::from_millis(delay_ms);
+        WriteLoad { writes: WriteEstimate { delay, bytes_per_second: 1000 }, is_slow }
+    }
+
+    /// Offers part 1 of each of `uploads` with a share of 10%. Those and the result are nonces and bytes.
+    fn send_offer(
+        offers: &mut HintOffers,
+        gateway: NodeId,
+        uploads: &[(u64, u64)],
+        load: WriteLoad,
+    ) -> Vec<(u64, u64)> {
+        let describe_upload = |&(nonce, waiting_bytes): &(u64, u64)| OfferedUpload {
+            upload: create_upload(nonce),
+            part_numbers: [1].into(),
+            waiting_bytes,
+        };
+        let uploads = uploads.iter().map(describe_upload).collect();
+        let offer = OfferHints { gateway, uploads, sending_bytes: 0, share_percent: 10 };
+        let granted = offers.record_offer(offer, load).uploads.into_iter();
+        granted.map(|(upload, bytes)| (upload.id.nonce, bytes)).collect()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn hints_get_spare_capacity_or_their_share_and_more_while_required() {
+    async fn hints_get_spare_capacity_or_their_share_and_more_while_awaited() {
         let mut offers = HintOffers::default();
+        let get_granted_bytes = |offers: &mut HintOffers, delay_ms, is_slow| {
+            let granted =
+                send_offer(offers, NodeId(0), &[(1, 9000)], create_load(delay_ms, is_slow));
+            granted.first().map_or(0, |&(_, bytes)| bytes)
+        };
         for (delay_ms, is_slow, expected) in
-            [(250, false, 750), (4000, false, 300), (250, true, 750), (4000, true, 0)]
+            [(250, false, 750), (4000, false, 400), (250, true, 750), (4000, true, 0)]
         {
-            assert_eq!(send_offer(&mut offers, delay_ms, is_slow).limit_bytes, expected);
+            assert_eq!(get_granted_bytes(&mut offers, delay_ms, is_slow), expected);
         }
-        assert!(offers.await_upload(UPLOAD, false));
-        assert_eq!(send_offer(&mut offers, 4000, false).awaited_limit_bytes, 300);
-        assert!(offers.await_upload(UPLOAD, true));
-        for expected in [1900, 300] {
-            let grant = send_offer(&mut offers, 4000, false);
-            assert_eq!(
-                (grant.awaited_uploads, grant.awaited_limit_bytes),
-                (vec![UPLOAD], expected)
-            );
-            advance(WAIT_LIFETIME).await;
-        }
+        assert!(!offers.expects_hint(create_upload(1), 1, true));
+        assert!(offers.await_upload(create_upload(1)));
+        assert!(offers.expects_hint(create_upload(1), 1, true));
+        assert_eq!(get_granted_bytes(&mut offers, 4000, true), 2000);
+        advance(STALL_THRESHOLD).await;
+        assert_eq!(get_granted_bytes(&mut offers, 4000, false), 400);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn awaited_upload_goes_first_and_then_the_one_with_the_fewest_bytes_on_all_gateways() {
+        let (mut offers, uploads) = (HintOffers::default(), [(1, 100), (2, 300), (3, 5000)]);
+        let load = create_load(4000, false);
+        send_offer(&mut offers, NodeId(1), &[(1, 4000), (4, 200)], create_load(4000, true));
+        assert_eq!(send_offer(&mut offers, NodeId(0), &uploads, load), [(2, 200)]);
+        assert!(offers.await_upload(create_upload(3)));
+        assert_eq!(send_offer(&mut offers, NodeId(0), &uploads, load), [(3, 2000)]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn hint_is_not_expected_from_a_silent_gateway_or_one_that_sends_nothing() {
-        let mut offers = HintOffers::default();
-        send_offer(&mut offers, 0, false);
-        assert!(offers.expects_hint(UPLOAD, 1) && !offers.expects_hint(UPLOAD, 2));
+        let (mut offers, upload) = (HintOffers::default(), create_upload(1));
+        send_offer(&mut offers, NodeId(0), &[(1, 1)], create_load(0, false));
+        assert!(offers.expects_hint(upload, 1, false) && !offers.expects_hint(upload, 2, false));
         advance(STALL_THRESHOLD).await;
-        assert!(!offers.expects_hint(UPLOAD, 1) && !offers.await_upload(UPLOAD, true));
+        assert!(!offers.expects_hint(upload, 1, false) && !offers.await_upload(upload));
 
         for second in 0..=PROGRESS_TIMEOUT.as_secs() {
-            send_offer(&mut offers, 0, false);
-            assert_eq!(offers.await_upload(UPLOAD, true), second < PROGRESS_TIMEOUT.as_secs());
+            send_offer(&mut offers, NodeId(0), &[(1, 1)], create_load(0, false));
+            assert_eq!(offers.await_upload(upload), second < PROGRESS_TIMEOUT.as_secs());
             advance(Duration::from_secs(1)).await;
         }
-        assert!(!offers.expects_hint(UPLOAD, 1));
-        offers.record_stored_hint(UPLOAD);
-        assert!(offers.expects_hint(UPLOAD, 1));
+        assert!(!offers.expects_hint(upload, 1, false));
+        offers.record_stored_hint(upload);
+        assert!(offers.expects_hint(upload, 1, false));
     }
 }

@@ -20,6 +20,8 @@ use crate::replica::Replica;
 use crate::state::{MAX_HEDGES_PER_DISK, WriteTimes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A hard disk can take this long to commit even a small group.
+const MIN_GROUP_IDLE_TIME: Duration = Duration::from_millis(200);
 /// A write that is this quick shows that its disk has capacity to spare.
 const UNQUEUED_LATENCY: Duration = Duration::from_millis(20);
 /// A disk is idle when it has finished no transfer in the time that this many shards take.
@@ -144,10 +146,6 @@ impl Hedge<'_> {
 
     /// Returns whether the disk has had nothing but stragglers to do, within the last `wait`.
     fn is_disk_idle(&self, wait: Duration) -> bool {
-        if !self.replica.disk.get_group_interval().is_zero() {
-            // The disk reports its writes only at the end of each group.
-            return false;
-        }
         let load = self.replica.disk.get_report().load;
         let Some(write_rate) = load.write_rate else { return false };
         let read_age = load.read_rate.map_or(Duration::MAX, |rate| rate.age);
@@ -155,8 +153,13 @@ impl Hedge<'_> {
         let idle_bytes = idle_time.as_secs_f64() * write_rate.bytes_per_second as f64;
         // When many writes wait, the whole device has paused, and hedges would wait too.
         let waiting_count = load.backlog_bytes / self.target.length.max(STORED_BLOCK_SIZE as u64);
-        idle_time >= CHECK_INTERVAL
-            && idle_bytes >= IDLE_SHARD_COUNT * self.target.length as f64
+        // A disk that commits in groups reports no write until it has done all that wait.
+        let (expected_bytes, min_idle_time) = match self.replica.disk.commits_in_groups() {
+            true => (load.backlog_bytes.max(self.target.length), MIN_GROUP_IDLE_TIME),
+            false => (self.target.length, CHECK_INTERVAL),
+        };
+        idle_time >= min_idle_time
+            && idle_bytes >= IDLE_SHARD_COUNT * expected_bytes as f64
             && waiting_count <= 2 * MAX_HEDGES_PER_DISK as u64
     }
 }

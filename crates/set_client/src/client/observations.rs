@@ -165,6 +165,13 @@ impl SetClient {
         load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
     }
 
+    /// Returns the longest write delay of those of `members` that are neither slow nor failed.
+    pub fn predict_healthy_delay(&self, members: MemberSet) -> Duration {
+        let SetLoad { health, estimates, .. } = self.get_load();
+        let healthy = (members - health.slow - health.failed).iter();
+        healthy.map(|member| estimates[member].delay).max().unwrap_or_default()
+    }
+
     /// Fails if too many members have recently failed for a write. It does no I/O.
     pub fn check_known_quorum(&self) -> Result<(), StoreError> {
         match (!self.get_health().failed).len() {
@@ -235,6 +242,18 @@ impl SetClient {
         let observations = self.lock_observations();
         let rates = observations.members.iter().filter_map(|member| member.load.read_rate);
         compute_median(rates.map(|rate| rate.bytes_per_second))
+    }
+
+    /// Returns how long the median member needs for the transfers that wait for its device. Unlike the
+    /// write delay, it omits the shards that wait for a CPU or the network.
+    pub(crate) fn compute_median_backlog(&self) -> Duration {
+        let observations = self.lock_observations();
+        let backlogs = observations.members.iter().filter_map(|member| {
+            let bytes_per_second = member.load.write_rate?.bytes_per_second;
+            let idle = WriteEstimate { delay: Duration::ZERO, bytes_per_second };
+            Some(idle.predict_delay(member.load.backlog_bytes))
+        });
+        compute_median(backlogs).unwrap_or_default()
     }
 
     /// Returns whether any member has recently reported that it serves clients.

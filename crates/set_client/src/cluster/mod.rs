@@ -57,7 +57,7 @@ pub struct Cluster {
     /// The background work of this node that belongs to no open disk.
     pub workers: Workers,
     nodes: NodeClient,
-    resources: Arc<Resources>,
+    pub(crate) resources: Arc<Resources>,
     view: RwLock<View>,
     /// Changes only while `view` is locked.
     retirements: watch::Sender<Retirements>,
@@ -199,16 +199,6 @@ impl Cluster {
         let replies = join_all(nodes.iter().map(|&node| self.call_node(node, call))).await;
         let replies = nodes.into_iter().zip(replies);
         replies.filter_map(|(node, reply)| Some((node, reply.err()?))).collect()
-    }
-
-    /// Waits until no shard of a part that this node has acknowledged is still being written, or is
-    /// a hint for a healthy member. The node must be about to stop.
-    pub async fn finish_background_writes(&self) {
-        self.resources.hints.start_draining();
-        self.resources.background_writes.closed().await;
-        while self.resources.hints.has_deliverable_hints() {
-            tokio::time::sleep(barrow_protocol::messages::HINT_OFFER_INTERVAL).await;
-        }
     }
 
     /// Returns the next outbox queue that a swap of this node has created.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use barrow_disk::WriteEstimate;
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE, UploadId, WRITE_QUORUM};
 
-use super::{SetHealth, compute_median};
+use super::{SetHealth, compute_median_estimate, is_lagging};
 
 /// An upload skips a slow disk whose delay exceeds the median by its own value in this range. The
 /// upper end is below the delay at which admission stops, so optional shards never cause that.
@@ -28,6 +28,20 @@ pub struct SetLoad {
 }
 
 impl SetLoad {
+    /// Returns the load in which the members that are lagging now count as slow.
+    pub(crate) fn mark_lagging_members(mut self) -> Self {
+        let median = self.compute_median();
+        let lagging = (0..SET_SIZE).filter(|&member| is_lagging(self.estimates[member], median));
+        self.health.slow = self.health.slow | lagging.collect();
+        self
+    }
+
+    fn compute_median(&self) -> WriteEstimate {
+        let working =
+            Vec::from_iter((!self.health.failed).iter().map(|member| self.estimates[member]));
+        compute_median_estimate(working.into_iter()).unwrap_or_default()
+    }
+
     /// Returns the members of `candidates` that `upload` waits for: the healthy ones, and as many
     /// slow ones as a quorum needs. Each slow one is chosen in proportion to its rate.
     pub(crate) fn select_required(&self, candidates: MemberSet, upload: UploadId) -> MemberSet {
@@ -51,12 +65,11 @@ impl SetLoad {
 
     /// Returns the required members, and the other slow ones whose lag `upload` tolerates.
     pub(crate) fn select_members(&self, candidates: MemberSet, upload: UploadId) -> MemberSet {
-        let working = (!self.health.failed).iter();
-        let median = compute_median(working.map(|member| self.estimates[member].delay));
+        let median = self.compute_median();
         let is_tolerated = |&member: &MemberIndex| {
             let range = MAX_LAG_TOLERANCE - MIN_LAG_TOLERANCE;
             let tolerance = MIN_LAG_TOLERANCE + range.mul_f64(compute_affinity(upload, member));
-            self.estimates[member].delay.saturating_sub(median.unwrap_or_default()) <= tolerance
+            self.estimates[member].delay.saturating_sub(median.delay) <= tolerance
         };
         let slow = (candidates & self.health.slow) - self.health.failed - self.late;
         self.select_required(candidates, upload) | slow.iter().filter(is_tolerated).collect()
@@ -68,8 +81,14 @@ impl SetLoad {
         if (!self.health.failed).len() < WRITE_QUORUM {
             return Duration::MAX;
         }
-        let required = self.select_required(MemberSet::ALL, upload).iter();
-        required.map(|m| self.estimates[m].predict_delay(added_bytes)).max().unwrap_or_default()
+        let add_bytes = |estimate: WriteEstimate| WriteEstimate {
+            delay: estimate.predict_delay(added_bytes),
+            ..estimate
+        };
+        let load =
+            Self { estimates: self.estimates.map(add_bytes), ..*self }.mark_lagging_members();
+        let required = load.select_required(MemberSet::ALL, upload).iter();
+        required.map(|member| load.estimates[member].delay).max().unwrap_or_default()
     }
 }
 
@@ -125,6 +144,17 @@ mod tests {
         let load = create_load(&[(0, 10, 9.0), (1, 30, 9.0)], &[2, 3]);
         assert!(list_selections(load).all(|members| members.len() == WRITE_QUORUM));
         assert_share(load, 0, 0.25);
+    }
+
+    #[test]
+    fn disk_stops_delaying_the_set_as_soon_as_it_is_slower_and_behind() {
+        let upload = UploadId { number: 1, nonce: 1 };
+        for (rate, seconds, expected_seconds) in [(90, 6.0, 6.0), (80, 6.0, 4.0), (80, 4.25, 4.25)]
+        {
+            let mut load = create_load(&[(0, rate, seconds)], &[]);
+            load.health.slow = MemberSet::EMPTY;
+            assert_eq!(load.predict_delay(upload, 0).as_secs_f64(), expected_seconds);
+        }
     }
 
     #[test]

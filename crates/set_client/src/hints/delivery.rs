@@ -6,12 +6,12 @@ use std::time::Duration;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AwaitHints, HINT_OFFER_INTERVAL, WriteHint};
 use barrow_protocol::records::FileRetention;
+use barrow_types::version::Feature;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::retention::ShardCopy;
 use super::store::{DeliveryOutcome, Hint, Recipient};
 use crate::client::SetClient;
 use crate::error::CallError;
@@ -24,31 +24,41 @@ const DELIVERY_TOLERANCE: Duration = Duration::from_secs(3);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl SetClient {
-    /// Makes hints of `shards`. The attempt `part` must have stored its marker on 9 members.
-    pub(crate) fn keep_hints(&self, upload: UploadRef, part: &PartInfo, shards: Vec<ShardCopy>) {
-        for shard in shards {
-            let (recipient, frames) = (self.get_recipient(shard.member), shard.frames.clone());
-            // The hint replaces the reservations of `shard`.
-            drop(shard);
-            let hint = Hint { upload, part: part.clone(), frames };
-            let is_healthy = self.get_health().is_healthy(recipient.member);
-            if self.resources.hints.insert_hint(recipient, hint, is_healthy) {
-                self.environment.spawn_task(self.clone().offer_hints(recipient));
-            }
+    /// Makes a hint of the shard of `member`, which consists of `frames`. The attempt `part` must have won.
+    pub(crate) fn keep_hint(
+        &self,
+        member: MemberIndex,
+        upload: UploadRef,
+        part: &PartInfo,
+        frames: Vec<Bytes>,
+    ) {
+        let (recipient, hint) =
+            (self.get_recipient(member), Hint { upload, part: part.clone(), frames });
+        if self.has_feature(Feature::HINTS)
+            && self.resources.hints.insert_hint(
+                recipient,
+                hint,
+                self.get_health().is_healthy(member),
+            )
+        {
+            self.environment.spawn_task(self.clone().offer_hints(recipient));
         }
     }
 
-    /// Tells `members` that a Complete waits for the hints of `upload`, and returns those that
-    /// expect more of them. The Complete's quorum needs the `required` ones.
-    pub async fn expedite_hints(
-        &self,
-        upload: UploadRef,
-        members: MemberSet,
-        required: MemberSet,
-    ) -> MemberSet {
+    /// Tells `members` that a Complete waits for the hints of `upload`, and returns those that may
+    /// still get some.
+    pub async fn expedite_hints(&self, upload: UploadRef, members: MemberSet) -> MemberSet {
+        if !self.has_feature(Feature::HINTS) {
+            return MemberSet::EMPTY;
+        }
         let ask_member = |member| async move {
-            let call = AwaitHints { upload, is_required: required.contains(member) };
-            self.call_member(member, &call).await.is_ok_and(|reply| reply.value).then_some(member)
+            let expects_hints = match self.call_member(member, &AwaitHints(upload)).await {
+                Ok(reply) => reply.value,
+                // A member that is only busy would refuse the rebuild of a shard that is offered to it.
+                Err(CallError::Timeout) => !self.get_health().failed.contains(member),
+                Err(_) => false,
+            };
+            expects_hints.then_some(member)
         };
         join_all(members.iter().map(ask_member)).await.into_iter().flatten().collect()
     }
@@ -69,7 +79,7 @@ impl SetClient {
             let mut is_withdrawn = true;
             if is_reachable {
                 let offer = store.build_offer(recipient, self.get_local_node());
-                is_withdrawn = offer.parts.is_empty();
+                is_withdrawn = offer.uploads.is_empty();
                 match self.call_member(member, &offer).await {
                     Ok(grant) => self
                         .spawn_deliveries(store.start_deliveries(recipient, &grant.value), member),
@@ -121,10 +131,8 @@ impl SetClient {
         let result = tokio::select! {
             biased;
             result = self.send_hint(hint, member, retention == FileRetention::All) => result,
-            () = self.wait_until_overdue(member, hint.get_length()) => {
-                // The member's other hints would keep their shards from being rebuilt sooner too.
-                self.resources.hints.review_queue(self.get_recipient(member), false, Duration::ZERO);
-                return DeliveryOutcome::Overdue;
+            () = self.wait_for_delivery_timeout(member, hint.get_length()) => {
+                return DeliveryOutcome::TimedOut;
             }
         };
         match result {
@@ -142,7 +150,7 @@ impl SetClient {
 
     /// Returns once a delivery of `length` bytes has taken much longer than the write delay of `member`
     /// explains. The network between the two nodes is then the limit, and other nodes can rebuild faster.
-    async fn wait_until_overdue(&self, member: MemberIndex, length: u64) {
+    async fn wait_for_delivery_timeout(&self, member: MemberIndex, length: u64) {
         let (mut elapsed, mut longest_delay) = (Duration::ZERO, Duration::ZERO);
         while elapsed.saturating_sub(DELIVERY_TOLERANCE) / 2 <= longest_delay {
             let load = self.get_load();

@@ -3,9 +3,9 @@
 //! A *hint* is a cached rebuild. It exists only once its attempt has won, it never counts as a
 //! holder, and losing it costs only the 8 reads of a rebuild.
 //!
-//! `retention` collects an attempt's shards while it is written. `store` holds the hints of all sets
-//! within one memory budget, and `delivery` sends them at the pace that their disk grants.
+//! `store` holds the hints of all sets within one memory budget, and `delivery` sends those that their
+//! disk asks for. The disk decides the order and the pace, because it knows the hints of all gateways.
 
 pub(crate) mod delivery;
-pub(crate) mod retention;
+mod drain;
 pub(crate) mod store;

@@ -7,7 +7,6 @@ pub(crate) mod part_tasks;
 pub(crate) mod proposer_locks;
 pub(crate) mod read_budget;
 pub(crate) mod rebuild_budget;
-pub(crate) mod straggler_budget;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,16 +23,11 @@ use self::part_tasks::PartTasks;
 use self::proposer_locks::ProposerLocks;
 use self::read_budget::ReadBudget;
 use self::rebuild_budget::RebuildBudget;
-use self::straggler_budget::StragglerBudget;
 use crate::hints::store::HintStore;
 use crate::read::verification::StripeCrcs;
 use crate::rebuild::diagnosis::DecodingFailure;
 use crate::register::contention::BallotClock;
 use crate::register::queue::ContendedRegisters;
-
-/// The streams that lag behind their part get an eighth of `write.straggler_budget`, up to this size.
-/// Hints and the shards that running attempts retain get the rest.
-const MAX_STREAM_BUDGET_BYTES: u64 = 256 << 20;
 
 pub struct Resources {
     /// Until it is set, any client may be that of a retired generation, and so sends no call.
@@ -47,7 +41,6 @@ pub struct Resources {
     pub locks: ProposerLocks,
     pub ballot_clock: BallotClock,
     pub contended_registers: ContendedRegisters,
-    pub budget: StragglerBudget,
     /// Each part whose stragglers outlive its request holds a receiver.
     pub background_writes: watch::Sender<()>,
     pub manifests: Mutex<ManifestCache>,
@@ -68,8 +61,6 @@ pub struct Resources {
 
 impl Resources {
     pub fn new(config: &StoreConfig) -> Self {
-        let budget_bytes = config.write.get_straggler_budget_bytes();
-        let stream_budget_bytes = (budget_bytes / 8).min(MAX_STREAM_BUDGET_BYTES);
         Self {
             retirements_loaded: SetOnce::new(),
             pending_sets: Mutex::default(),
@@ -79,10 +70,9 @@ impl Resources {
             locks: ProposerLocks::default(),
             ballot_clock: BallotClock::default(),
             contended_registers: ContendedRegisters::default(),
-            budget: StragglerBudget::new(stream_budget_bytes),
             background_writes: watch::Sender::new(()),
             manifests: Mutex::default(),
-            hints: HintStore::new(budget_bytes - stream_budget_bytes),
+            hints: HintStore::new(config.write.get_straggler_budget_bytes()),
             read_budget: ReadBudget::default(),
             rebuild_budget: RebuildBudget::default(),
             stripe_crcs: PartTasks::default(),

@@ -18,7 +18,7 @@ use metrics::counter;
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
 use super::commit::{Commit, finish_commit};
-use super::fanout::Fanout;
+use super::fanout::{Fanout, HintTrigger};
 use super::ordering::{AttemptOrdering, StoredAttempt};
 use super::request::PartRequest;
 use crate::client::SetClient;
@@ -71,7 +71,7 @@ impl SetClient {
             fanout.queue_frames(Command::Commit, ShardSegments::default());
             let Commit { receipts, hint_trigger, .. } = finish_commit(fanout).await?;
             let attempt = ordering.mark_attempt(receipts).await?;
-            _ = hint_trigger.send(part);
+            hint_trigger.create_hints(part);
             Ok(attempt)
         } else {
             permit.record_commit();
@@ -88,7 +88,7 @@ impl SetClient {
         upload: UploadRef,
         permit: &Permit,
         body: &mut dyn Body,
-    ) -> Result<ResolvedPart, StoreError> {
+    ) -> Result<(ResolvedPart, HintTrigger), StoreError> {
         let signing_time = SigningTime::Unknown;
         let mut target = self.create_target(upload, PartRequest { number: 1, signing_time }, body);
         target.version.counter = PUT_OBJECT_COUNTER;
@@ -98,13 +98,15 @@ impl SetClient {
             fanout
         } else {
             permit.record_announcement();
-            Fanout::new(self, target, self.select_members(upload))
+            let mut fanout = Fanout::new(self, target, self.select_members(upload));
+            fanout.retain_shards(permit.is_retry(), self.get_health());
+            fanout
         };
         let encoder = self.send_chunks(&mut fanout, body).await?;
         let (info, segments) = self.finish_body(&mut fanout, body, encoder).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
-        let Commit { receipts, pending, .. } = finish_commit(fanout).await?;
-        Ok(ResolvedPart::new(info, receipts.members, pending))
+        let Commit { receipts, pending, hint_trigger } = finish_commit(fanout).await?;
+        Ok((ResolvedPart::new(info, receipts.members, pending), hint_trigger))
     }
 
     fn create_target(
@@ -121,7 +123,8 @@ impl SetClient {
     }
 
     fn select_members(&self, upload: UploadRef) -> MemberSet {
-        let members = self.get_load().select_members(MemberSet::ALL, upload.id);
+        let members =
+            self.get_load().mark_lagging_members().select_members(MemberSet::ALL, upload.id);
         if members == MemberSet::ALL {
             return members;
         }

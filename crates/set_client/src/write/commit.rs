@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use barrow_admission::Permit;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{Command, CommitReceipts, Progress, Record, ShardTarget};
+use barrow_protocol::messages::{CommitReceipts, Progress, Record, ShardTarget};
 use barrow_types::{MemberIndex, MemberSet, PartInfo, WRITE_QUORUM, mark_rare_branch};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::fanout::{Fanout, Stragglers};
+use super::fanout::{Fanout, HintTrigger, Stragglers};
 use super::sender::ShardSender;
 use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::SetClient;
@@ -24,8 +24,7 @@ pub(super) struct Commit {
     pub receipts: CommitReceipts,
     /// The members that still write their shard.
     pub pending: MemberSet,
-    /// See [`Stragglers::hint_trigger`].
-    pub hint_trigger: oneshot::Sender<PartInfo>,
+    pub hint_trigger: HintTrigger,
 }
 
 /// Waits for 9 commits, and lets the other streams finish in the background.
@@ -53,7 +52,7 @@ impl SetClient {
             let commit_and_mark = async {
                 let Commit { receipts, hint_trigger, .. } = finish_commit(fanout).await?;
                 set.store_marker(target, part.clone(), &receipts).await?;
-                _ = hint_trigger.send(part);
+                hint_trigger.create_hints(part);
                 Ok(receipts)
             };
             let result = commit_and_mark.await;
@@ -93,9 +92,8 @@ impl SetClient {
         target: ShardTarget,
         member: MemberIndex,
     ) -> Option<CommitReceipts> {
-        let mut sender = ShardSender::new(member);
-        sender.queue_frame(Command::Commit, Default::default());
-        let reply = poll_fn(|context| sender.poll_progress(context, self, &target));
+        let (mut sender, mut buffer) = (ShardSender::for_commit_report(member), Default::default());
+        let reply = poll_fn(|context| sender.poll_progress(context, self, &target, &mut buffer));
         let Ok(Ok(Progress::Committed { starts, .. })) = timeout(REPORT_TIMEOUT, reply).await
         else {
             return None;

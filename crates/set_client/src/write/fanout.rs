@@ -1,15 +1,11 @@
 //! The 12 shard streams of one attempt. [`StreamStates`] makes the decisions about them.
 //!
-//! The attempt proceeds at the pace of its ninth fastest stream. A slower stream continues under
-//! the node's straggler budget. When the budget is used up, the attempt waits for it instead. Only a
-//! stream to a disk that is slow or has failed is ever dropped.
+//! The attempt proceeds at the pace of its ninth fastest stream. The frames that another member has
+//! not taken wait in its [`ShardBuffer`], under the node's budget. When the budget is used up, the
+//! attempt waits instead. Only a stream to a disk that is lagging or has failed is ever dropped.
 //!
-//! The shard of an unhealthy member that does not commit becomes a [hint](crate::hints). So does that
-//! of any other member, if the attempt has retained all of its frames.
-//!
-//! A *standby* stream queues its frames under the straggler budget, and sends them only if the quorum
-//! comes to need its disk. Until then it costs the disk nothing. With retained frames, such a stream
-//! can also follow one that has failed.
+//! A member without a stream whose whole shard is retained is a *standby*. It gets a stream if the
+//! quorum comes to need it. Otherwise the shard becomes a [hint](crate::hints).
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -19,38 +15,47 @@ use std::{array, mem};
 
 use barrow_admission::Permit;
 use barrow_disk::DiskError;
-use barrow_erasure::{ShardSegment, ShardSegments};
+use barrow_erasure::ShardSegments;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CancelShard, Command, ShardTarget};
-use barrow_protocol::versions::needs_markers;
-use barrow_types::version::Feature;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, SET_SIZE, WRITE_QUORUM};
 use futures::FutureExt;
 use metrics::counter;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::buffer::{BufferedFrame, ShardBuffer};
 use super::sender::ShardSender;
 use super::streams::{REVIEW_INTERVAL, Review, StreamStates};
 use crate::client::SetClient;
 use crate::error::CallError;
-use crate::hints::retention::{HistoryPurpose, RetainedShards, ShardCopy};
-use crate::resources::straggler_budget::StragglerBudget;
+use crate::health::SetHealth;
+use crate::hints::store::Reservation;
 
 /// Returns the members that have reached one step of the attempt.
 type Step = fn(&Fanout) -> MemberSet;
 
-/// An attempt retains all of its frames if its disks have this write delay. With a shorter one, a
-/// failure interrupts few shards, the disks have capacity to rebuild them, and the CPU may be the limit.
-const MIN_HISTORY_DELAY: Duration = Duration::from_millis(250);
+/// An attempt retains all 12 shards if its disks have this much work queued. With less, a failure
+/// interrupts few shards, the disks have capacity to rebuild them, and the CPU may be the limit.
+const MIN_RETENTION_BACKLOG: Duration = Duration::from_millis(250);
 
 /// The state of an attempt after 9 commits.
 pub(super) struct Stragglers {
     pub committed: MemberSet,
     /// The members that still write their shard.
     pub pending: MemberSet,
-    /// Takes the part once it has 9 markers, which makes hints of the shards that members miss.
-    pub hint_trigger: oneshot::Sender<PartInfo>,
+    pub hint_trigger: HintTrigger,
+}
+
+/// Dropping it discards the shards that members have missed.
+pub struct HintTrigger(oneshot::Sender<PartInfo>);
+
+impl HintTrigger {
+    /// Makes hints of the missed shards. `part` must have 9 markers, or its object must be published.
+    pub fn create_hints(self, part: PartInfo) {
+        // The receiver is gone if no member misses its shard.
+        _ = self.0.send(part);
+    }
 }
 
 pub struct Fanout {
@@ -58,10 +63,10 @@ pub struct Fanout {
     pub states: StreamStates,
     /// Present for the unfinished streams.
     senders: [Option<ShardSender>; SET_SIZE],
-    /// Present from the confirmation of the permit until 9 members have committed.
-    retained: Option<RetainedShards>,
-    /// False for a PutObject, whose missing shards are left to repair.
-    keeps_hints: bool,
+    buffers: [ShardBuffer; SET_SIZE],
+    /// Covers all 12 shards until 9 members have committed, so that no frame needs a copy before.
+    shared_reservation: Option<Reservation>,
+    /// False while the streams open. A failure then returns the request to its queue, at no cost.
     uses_standby: bool,
     /// Whether the latest reservation failed.
     lacks_budget: bool,
@@ -74,8 +79,8 @@ impl Fanout {
             set: set.clone(),
             states: StreamStates::new(set.id, target, members),
             senders: array::from_fn(|m| members.contains(m).then(|| ShardSender::new(m))),
-            retained: None,
-            keeps_hints: needs_markers(target.version) && set.has_feature(Feature::HINTS),
+            buffers: Default::default(),
+            shared_reservation: None,
             uses_standby: false,
             lacks_budget: false,
             review_timer: Box::pin(sleep(REVIEW_INTERVAL)),
@@ -90,72 +95,52 @@ impl Fanout {
         Ok(())
     }
 
-    /// Fails if the delay that the disks reported at the opening exceeds the limit of `permit`. A
-    /// retry, or an attempt that one failed stream would end, gets a standby stream for each member
-    /// that has none. It must precede the first payload.
+    /// Fails if the delay that the disks reported at the opening exceeds the limit of `permit`.
     pub(crate) fn confirm_permit(&mut self, permit: &Permit) -> Result<(), StoreError> {
-        let load = self.set.get_load();
+        let load = self.set.get_load().mark_lagging_members();
         self.states.confirm_members(load, permit.get_delay_limit())?;
         self.close_senders();
         permit.record_announcement();
-        let is_minimal = (self.states.unfinished - load.health.failed).len() <= WRITE_QUORUM;
-        // The stream of an unhealthy member is likely to fail or to be dropped.
-        let doubtful = !self.states.unfinished | load.health.slow | load.health.failed;
-        let copied = if self.keeps_hints { doubtful } else { MemberSet::EMPTY };
-        let is_busy = self.states.get_median_delay() >= MIN_HISTORY_DELAY;
-        let purpose = if permit.is_retry() {
-            Some(HistoryPurpose::Retry)
-        } else if is_minimal {
-            Some(HistoryPurpose::MinimalQuorum)
-        } else {
-            (self.keeps_hints && is_busy).then_some(HistoryPurpose::Hints)
-        };
-        let store = &self.set.resources.hints;
-        self.retained = Some(RetainedShards::new(store, &self.states.target, purpose, copied));
-        self.uses_standby = permit.is_retry() || is_minimal;
-        if self.uses_standby {
-            let members = self.states.add_standby_streams();
-            self.create_senders(members, Command::Open);
-        }
+        self.retain_shards(permit.is_retry(), load.health);
         Ok(())
     }
 
-    /// Replaces the failed stream of `member` with a standby stream, if the frames were retained.
-    fn reopen_stream(&mut self, member: MemberIndex) {
-        let retained = self.retained.as_ref().filter(|_| self.uses_standby);
-        let Some(frames) = retained.and_then(|retained| retained.list_frames(member)) else {
-            return;
-        };
-        if self.states.committed.len() >= WRITE_QUORUM
-            || self.states.reopen_as_standby(member).is_empty()
+    /// Decides which shards stay in memory after they are sent. It must precede the first payload.
+    pub(crate) fn retain_shards(&mut self, is_retry: bool, health: SetHealth) {
+        let healthy = self.states.unfinished - health.slow - health.failed;
+        // A retry may be its client's last attempt, and one with only 9 healthy streams has no spare.
+        let is_critical = is_retry || healthy.len() <= WRITE_QUORUM;
+        if is_critical || self.set.compute_median_backlog() >= MIN_RETENTION_BACKLOG {
+            let byte_count = self.states.target.length * SET_SIZE as u64;
+            self.shared_reservation = self.set.resources.hints.reserve_part(byte_count);
+        }
+        if self.shared_reservation.is_none() {
+            healthy.iter().for_each(|member| self.buffers[member].release_sent_frames());
+        }
+        self.uses_standby = true;
+        (!self.states.unfinished).iter().for_each(|member| self.add_standby(member));
+    }
+
+    /// Lets `member`, which has no stream, get one later if its shard is retained.
+    fn add_standby(&mut self, member: MemberIndex) {
+        if self.uses_standby
+            && self.buffers[member].is_retained()
+            && self.states.add_standby(member)
         {
-            return;
-        }
-        let sender = self.senders[member].insert(ShardSender::new(member));
-        sender.queue_frame(Command::Open, ShardSegment::default());
-        for (command, segment) in frames {
-            sender.queue_frame(command.clone(), segment.clone());
+            self.buffers[member].rewind_frames();
+            self.senders[member] = Some(ShardSender::new(member));
         }
     }
 
-    fn create_senders(&mut self, members: MemberSet, command: Command) {
-        for member in members.iter() {
-            let sender = self.senders[member].insert(ShardSender::new(member));
-            sender.queue_frame(command.clone(), ShardSegment::default());
-        }
-    }
-
-    /// Queues `command` on every stream, with that member's shard of `segments`.
+    /// Queues `command` for every member, with that member's shard of `segments`.
     pub(crate) fn queue_frames(&mut self, command: Command, mut segments: ShardSegments) {
         self.states.restart_timeout();
-        if let Some(retained) = &mut self.retained {
-            retained.record_frame(&command, &segments);
-        }
         let version = self.states.target.version;
-        for (member, sender) in self.senders.iter_mut().enumerate() {
-            let Some(sender) = sender else { continue };
-            let payload = mem::take(&mut segments[version.get_shard_index(member)]);
-            sender.queue_frame(command.clone(), payload);
+        for (member, buffer) in self.buffers.iter_mut().enumerate() {
+            if buffer.is_retained() || self.states.unfinished.contains(member) {
+                let payload = mem::take(&mut segments[version.get_shard_index(member)]);
+                buffer.push_frame(BufferedFrame::new(command.clone(), payload));
+            }
         }
     }
 
@@ -180,53 +165,52 @@ impl Fanout {
 
     /// Waits until the streams can take another frame.
     pub(crate) async fn wait_for_capacity(&mut self) -> Result<(), StoreError> {
-        let reserve = |fanout: &mut Self| fanout.reserve_budget(ShardSender::reserve_queue);
-        self.wait_until(Self::find_caught_up, reserve).await
+        self.wait_until(Self::find_caught_up, Self::reserve_buffers).await
     }
 
     /// After 9 commits, waits until the other streams may outlive the request, and lets them finish
     /// in the background.
     pub(super) async fn release_stragglers(mut self) -> Stragglers {
-        let retained = self.retained.take().filter(|_| self.keeps_hints);
-        let copies = retained.map(|retained| retained.into_copies(!self.states.committed));
-        let copies = copies.unwrap_or_default();
-        self.wait_or_drop_streams(|fanout| fanout.reserve_budget(ShardSender::reserve_stream))
+        self.shared_reservation = None;
+        self.wait_or_drop_streams(|fanout| fanout.reserve_buffers() && fanout.reserve_streams())
             .await;
         let StreamStates { committed, unfinished: pending, .. } = self.states;
-        let (hint_trigger, marked_part) = oneshot::channel();
-        if !pending.is_empty() || !copies.is_empty() {
+        let (sender, winner) = oneshot::channel();
+        if !pending.is_empty() || !self.find_missed_shards().is_empty() {
             let guard = self.set.resources.background_writes.subscribe();
             self.set.environment.clone().spawn_task(async move {
-                self.finish_stragglers(copies, marked_part).await;
+                self.finish_stragglers(winner).await;
                 drop(guard);
             });
         }
-        Stragglers { committed, pending, hint_trigger }
+        Stragglers { committed, pending, hint_trigger: HintTrigger(sender) }
     }
 
-    /// Runs the remaining streams, and makes hints of the `copies` whose members do not commit.
-    async fn finish_stragglers(
-        &mut self,
-        mut copies: Vec<ShardCopy>,
-        marked_part: oneshot::Receiver<PartInfo>,
-    ) {
-        let marked_part = marked_part.shared();
+    /// Runs the remaining streams, and makes hints of the shards that their members do not commit.
+    async fn finish_stragglers(&mut self, winner: oneshot::Receiver<PartInfo>) {
+        let winner = winner.shared();
         loop {
-            let StreamStates { committed, unfinished, target, .. } = self.states;
-            copies.retain(|copy| !committed.contains(copy.member));
-            let missed =
-                Vec::from_iter(copies.extract_if(.., |copy| !unfinished.contains(copy.member)));
-            if !missed.is_empty() {
-                let result = self.run_alongside(marked_part.clone()).await;
-                if let Ok(Ok(part)) = result {
-                    self.set.keep_hints(target.upload, &part, missed);
+            if !self.find_missed_shards().is_empty() {
+                let part = self.run_alongside(winner.clone()).await;
+                for member in self.find_missed_shards().iter() {
+                    let shard = self.buffers[member].take_shard();
+                    if let (Ok(Ok(part)), Some(shard)) = (&part, shard) {
+                        self.set.keep_hint(member, self.states.target.upload, part, shard);
+                    }
                 }
             }
+            let unfinished = self.states.unfinished;
             if unfinished.is_empty() {
                 return;
             }
             self.wait_or_drop_streams(|fanout| fanout.states.unfinished != unfinished).await;
         }
+    }
+
+    /// Returns the members that have neither a stream nor a commit, but whose shard is retained.
+    fn find_missed_shards(&self) -> MemberSet {
+        let ended = !(self.states.unfinished | self.states.committed);
+        ended.iter().filter(|&member| self.buffers[member].is_retained()).collect()
     }
 
     async fn wait_or_drop_streams(&mut self, condition: impl FnMut(&mut Self) -> bool) {
@@ -236,19 +220,38 @@ impl Fanout {
         }
     }
 
-    fn reserve_budget(&mut self, reserve: fn(&mut ShardSender, &StragglerBudget) -> bool) -> bool {
-        let budget = &self.set.resources.budget;
-        self.lacks_budget =
-            !self.senders.iter_mut().flatten().all(|sender| reserve(sender, budget));
+    /// Moves the buffered frames under the budget, so that the part can proceed without their members.
+    /// Where that fails, it releases the frames that no stream needs. Returns false if others remain.
+    fn reserve_buffers(&mut self) -> bool {
+        self.lacks_budget = false;
+        let store = &self.set.resources.hints;
+        for (member, buffer) in self.buffers.iter_mut().enumerate() {
+            if self.shared_reservation.is_some() || buffer.copy_frames(store) {
+                continue;
+            }
+            if !self.states.unfinished.contains(member) {
+                buffer.release_all_frames();
+                continue;
+            }
+            if !self.states.standby.contains(member) {
+                buffer.release_sent_frames();
+            }
+            self.lacks_budget |= !buffer.copy_frames(store);
+        }
         !self.lacks_budget
     }
 
-    fn find_senders(&self, predicate: fn(&ShardSender) -> bool) -> MemberSet {
-        (0..SET_SIZE).filter(|&m| self.senders[m].as_ref().is_some_and(predicate)).collect()
+    fn reserve_streams(&mut self) -> bool {
+        let store = &self.set.resources.hints;
+        self.lacks_budget =
+            !self.senders.iter_mut().flatten().all(|sender| sender.reserve_stream(store));
+        !self.lacks_budget
     }
 
+    /// Returns the streams that have sent all of their frames, or are sending the last one.
     fn find_caught_up(&self) -> MemberSet {
-        self.find_senders(ShardSender::is_caught_up)
+        let is_caught_up = |&member: &MemberIndex| self.buffers[member].count_unsent_frames() == 0;
+        self.states.unfinished.iter().filter(is_caught_up).collect()
     }
 
     /// Waits until 9 members have reached `step`, and `condition` holds.
@@ -282,8 +285,12 @@ impl Fanout {
         for member in MemberSet::ALL.iter() {
             while !self.states.standby.contains(member)
                 && let Some(sender) = &mut self.senders[member]
-                && let Poll::Ready(reply) =
-                    sender.poll_progress(context, &self.set, &self.states.target)
+                && let Poll::Ready(reply) = sender.poll_progress(
+                    context,
+                    &self.set,
+                    &self.states.target,
+                    &mut self.buffers[member],
+                )
             {
                 match reply {
                     Ok(progress) => self.states.record_progress(member, progress),
@@ -294,7 +301,9 @@ impl Fanout {
         }
         let voided = self.states.reopen_voided_commits();
         if !voided.is_empty() {
-            self.create_senders(voided, Command::Commit);
+            for member in voided.iter() {
+                self.senders[member] = Some(ShardSender::for_commit_report(member));
+            }
             self.poll_senders(context);
         }
     }
@@ -307,18 +316,22 @@ impl Fanout {
         let is_disk_full = matches!(error, CallError::Disk(DiskError::Full));
         self.states.record_failure(member, is_disk_full);
         if !is_disk_full {
-            self.reopen_stream(member);
+            self.add_standby(member);
         }
     }
 
     fn review_streams(&mut self, step: Step) -> Result<(), StoreError> {
-        let behind = self.find_senders(ShardSender::has_reserved_frame);
+        // One unsent frame may only be the newest.
+        let is_behind = |&member: &MemberIndex| self.buffers[member].count_unsent_frames() > 1;
+        let behind = self.states.unfinished.iter().filter(is_behind).collect();
         self.set.refresh_reports(self.states.select_members_to_poll(behind));
         let result = self.states.review_streams(Review {
-            load: self.set.get_load(),
+            load: self.set.get_load().mark_lagging_members(),
             refusing: self.set.get_refusing_members(),
             ready: step(self),
-            is_budget_scarce: self.lacks_budget || self.set.resources.budget.is_half_used(),
+            retained: (0..SET_SIZE).filter(|&member| self.buffers[member].is_retained()).collect(),
+            is_budget_scarce: self.lacks_budget
+                || self.set.resources.hints.should_drop_spare_streams(),
         });
         self.close_senders();
         result
@@ -326,7 +339,15 @@ impl Fanout {
 
     /// Closes the streams that have ended. The disk removes the file of an uncommitted one.
     fn close_senders(&mut self) {
-        (!self.states.unfinished).iter().for_each(|member| self.senders[member] = None);
+        let StreamStates { unfinished, committed, .. } = self.states;
+        for member in (!unfinished).iter() {
+            self.senders[member] = None;
+            // Until 9 commits count, a restart can void one, and its shard is then sent again.
+            let is_final = committed.contains(member) && committed.len() >= WRITE_QUORUM;
+            if is_final || !self.buffers[member].is_retained() {
+                self.buffers[member].release_all_frames();
+            }
+        }
         for member in self.states.take_dropped().iter() {
             counter!("barrow_write_dropped_shards_total").increment(1);
             let call = CancelShard { version: self.states.target.version };

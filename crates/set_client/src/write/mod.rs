@@ -1,7 +1,7 @@
 //! Writes one part: open, stage, commit, mark, acknowledge.
 //!
-//! `attempt` runs the protocol's steps on a `fanout` of 12 `sender`s, whose stragglers draw on the
-//! node's budget, and `streams` makes the decisions about them. Afterwards, `resolve` applies the
+//! `attempt` runs the protocol's steps on a `fanout`, which has a `buffer` and a `sender` for each of
+//! the 12 shards, and `streams` makes the decisions about them. Afterwards, `resolve` applies the
 //! rules of [`barrow_protocol::versions`] to find the attempt that won.
 //!
 //! # Steps
@@ -45,6 +45,7 @@
 
 pub(crate) mod attempt;
 pub(crate) mod body;
+pub(crate) mod buffer;
 pub(crate) mod commit;
 pub(crate) mod fanout;
 pub(crate) mod ordering;

@@ -11,6 +11,7 @@ mod expansion;
 mod expiry;
 mod false_alarms;
 mod full_disks;
+mod hints;
 mod holder_counts;
 mod hot_keys;
 mod idle_uploads;

@@ -3,6 +3,7 @@
 //! The meter sees shards from the outside, between their announcement and their commit. So low
 //! bandwidth, high latency, slow fsyncs and competing reads all show in the one estimate.
 
+mod rate_window;
 #[cfg(test)]
 mod tests;
 
@@ -10,11 +11,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use self::rate_window::RateWindow;
 use crate::Disk;
 use crate::report::{INITIAL_BYTES_PER_SECOND, WriteEstimate};
-
-/// The weight of a sample falls by a factor of e in this many commit gaps.
-const DECAY_GAP_COUNT: u32 = 4;
 
 /// A faster disk counts as this fast, so that a limit on the delay also limits the memory.
 const MAX_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
@@ -22,9 +21,8 @@ const MAX_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
 const MAX_COUNTED_BYTES: u64 = 16 << 20;
 /// A shard whose bytes are still arriving counts for this long. Later its client is the limit.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(1);
-/// Bounds of the commit gap. A disk that finishes nothing for longer is slower than measured.
+/// A disk that commits nothing for longer than this may be slower than measured.
 const MIN_COMMIT_GAP: Duration = Duration::from_secs(1);
-const MAX_COMMIT_GAP: Duration = Duration::from_secs(4);
 
 struct Shard {
     id: u64,
@@ -61,12 +59,9 @@ pub(crate) struct WriteMeter {
     shards: Vec<Shard>,
     next_id: u64,
     updated_at: Instant,
-    sampled_at: Instant,
-    /// The time since `sampled_at` in which a shard occupied the disk.
+    /// The time since the last sample in which a shard occupied the disk.
     busy_time: Duration,
-    /// Exponentially weighted sums of the samples.
-    sampled_bytes: f64,
-    sampled_seconds: f64,
+    samples: RateWindow,
     /// The rate until the first sample: one of the largest shards per second, if that is more than
     /// [`INITIAL_BYTES_PER_SECOND`]. A single large shard would leave the disk idle after it.
     assumed_rate: f64,
@@ -80,10 +75,8 @@ impl WriteMeter {
             shards: Vec::new(),
             next_id: 0,
             updated_at: now,
-            sampled_at: now,
             busy_time: Duration::ZERO,
-            sampled_bytes: 0.0,
-            sampled_seconds: 0.0,
+            samples: RateWindow::default(),
             assumed_rate: INITIAL_BYTES_PER_SECOND,
             group_bytes: 0,
         }
@@ -93,30 +86,20 @@ impl WriteMeter {
         self.group_bytes = group_bytes;
     }
 
-    fn get_sampled_rate(&self) -> f64 {
-        match self.sampled_bytes {
-            0.0 => self.assumed_rate,
-            bytes => bytes / self.sampled_seconds,
-        }
-    }
-
-    /// Returns the longest time between two commits that the sampled rate explains.
-    fn compute_commit_gap(&self) -> Duration {
-        let seconds = self.group_bytes as f64 / self.get_sampled_rate();
-        let gap = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
-        gap.clamp(MIN_COMMIT_GAP, MAX_COMMIT_GAP)
+    /// Returns the highest rate that the next commit can show, if that commit is late.
+    fn compute_rate_limit(&self) -> Option<f64> {
+        let waiting = self.shards.iter().filter(|shard| shard.occupies_disk());
+        let waiting = waiting.map(Shard::get_counted_bytes);
+        // One shard that takes long is a straggler, and two are a slow disk.
+        let shard_bytes = waiting.clone().nth(1).filter(|_| self.busy_time > MIN_COMMIT_GAP)?;
+        let max_bytes = shard_bytes.max(self.group_bytes).max(self.samples.find_largest_commit());
+        Some(max_bytes.min(waiting.sum()) as f64 / self.busy_time.as_secs_f64())
     }
 
     pub fn compute_estimate(&mut self, now: Instant) -> WriteEstimate {
         self.advance_time(now);
-        let mut rate = self.get_sampled_rate();
-        // One shard that takes long is a straggler, and two are a slow disk.
-        if self.busy_time > self.compute_commit_gap()
-            && let Some(shard) = self.shards.iter().filter(|shard| shard.occupies_disk()).nth(1)
-        {
-            let (bytes, seconds) = self.add_to_samples(shard.get_counted_bytes(), now);
-            rate = rate.min(bytes / seconds);
-        }
+        let sampled_rate = self.samples.compute_rate(now).unwrap_or(self.assumed_rate);
+        let rate = self.compute_rate_limit().map_or(sampled_rate, |limit| limit.min(sampled_rate));
         let is_ahead = |shard: &&Shard| {
             !shard.is_straggler()
                 && (shard.waits_for_disk || now < shard.announced_at + ANNOUNCEMENT_LIFETIME)
@@ -124,11 +107,11 @@ impl WriteMeter {
         let bytes_per_second = rate.clamp(1.0, MAX_BYTES_PER_SECOND) as u64;
         let idle = WriteEstimate { delay: Duration::ZERO, bytes_per_second };
         let bytes = self.shards.iter().filter(is_ahead).map(Shard::get_counted_bytes).sum();
-        // The oldest shard is partly written. A delay that fell in steps would admit the requests
-        // with different limits at the same moment.
+        // The oldest shard, or the open group, is partly written. A delay that fell in steps would admit
+        // parts in bursts, between which the disks with shorter queues become idle.
         let oldest = self.shards.iter().find(|shard| shard.occupies_disk());
-        let progress =
-            self.busy_time.min(idle.predict_delay(oldest.map_or(0, Shard::get_counted_bytes)));
+        let committing_bytes = oldest.map_or(0, Shard::get_counted_bytes).max(self.group_bytes);
+        let progress = self.busy_time.min(idle.predict_delay(committing_bytes));
         WriteEstimate {
             delay: idle.predict_delay(bytes).saturating_sub(progress),
             bytes_per_second,
@@ -182,16 +165,7 @@ impl WriteMeter {
 
     fn record_sample(&mut self, size: u64, now: Instant) {
         self.advance_time(now);
-        (self.sampled_bytes, self.sampled_seconds) = self.add_to_samples(size, now);
-        (self.sampled_at, self.busy_time) = (now, Duration::ZERO);
-    }
-
-    /// Returns the sums of bytes and seconds, if `size` more bytes became durable at `now`.
-    fn add_to_samples(&self, size: u64, now: Instant) -> (f64, f64) {
-        let decay_time = self.compute_commit_gap() * DECAY_GAP_COUNT;
-        let weight = (-(now - self.sampled_at).div_duration_f64(decay_time)).exp();
-        let seconds = self.sampled_seconds * weight + self.busy_time.as_secs_f64();
-        (self.sampled_bytes * weight + size as f64, seconds)
+        self.samples.record_commit(size, std::mem::take(&mut self.busy_time), now);
     }
 
     fn advance_time(&mut self, now: Instant) {
@@ -222,10 +196,9 @@ impl Disk {
         (MeteredShard { disk: self.clone(), id, is_durable: false }, delay)
     }
 
-    /// Returns the time between two groups of commits, or zero if shards commit one by one.
-    pub fn get_group_interval(&self) -> Duration {
-        let meter = self.0.write_meter.lock();
-        if meter.group_bytes == 0 { Duration::ZERO } else { meter.compute_commit_gap() }
+    /// Returns false if shards commit one by one.
+    pub fn commits_in_groups(&self) -> bool {
+        self.0.write_meter.lock().group_bytes > 0
     }
 
     /// Returns the bytes that the announced shards have yet to write. It omits those that have

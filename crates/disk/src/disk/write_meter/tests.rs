@@ -83,6 +83,16 @@ fn delay_falls_continuously_between_commits() {
 }
 
 #[test]
+fn delay_falls_continuously_while_a_group_is_written() {
+    let mut fixture = Fixture::new();
+    fixture.meter.set_group_bytes(30_000_000);
+    fixture.queue_shards(40);
+    fixture.commit_bursts(5, 20, 2000);
+    fixture.now += Duration::from_millis(1500);
+    fixture.assert_estimate(2.5, 10.0);
+}
+
+#[test]
 fn rate_falls_while_nothing_finishes() {
     let mut fixture = Fixture::new();
     fixture.queue_shards(20);
@@ -90,6 +100,16 @@ fn rate_falls_while_nothing_finishes() {
     fixture.now += Duration::from_secs(4);
     let estimate = fixture.meter.compute_estimate(fixture.now);
     assert!(estimate.delay > Duration::from_secs(6), "{estimate:?}");
+}
+
+#[test]
+fn rate_recovers_within_a_second_of_a_long_stall() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(20);
+    fixture.commit_bursts(50, 1, 100);
+    fixture.commit_bursts(1, 1, 25_000);
+    fixture.commit_bursts(10, 1, 100);
+    fixture.assert_estimate(2.0, 10.0);
 }
 
 #[test]

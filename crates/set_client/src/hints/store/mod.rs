@@ -4,6 +4,7 @@
 //! evicts hints in an order that all gateways share. The same uploads then lose the same member, and
 //! the other uploads keep it as a holder of every part.
 
+mod outages;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -20,20 +21,22 @@ use barrow_types::{
 use bytes::Bytes;
 use metrics::{Gauge, counter, gauge};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
+use self::outages::Outages;
 use self::queue::HintQueue;
 
 /// Each hint is charged at least this fraction of the budget, which bounds the size of an offer.
 const MAX_HINT_COUNT: Limit<u64> = Limit::new(32_768, 3);
+/// Each stream that outlives its request has a connection and a file, so their number is limited.
+const MAX_STREAM_COUNT: u64 = 1024;
 /// While a fault moves from member to member, each has to catch up during the faults of the others.
 /// A larger share would slow the set down once for each member, instead of once for all.
 const MIN_SHARE: f64 = 1.0 / SET_SIZE as f64;
 /// That saving is less likely the longer no member has begun to miss shards. The share is that time
 /// divided by this one.
 const SHARE_GROWTH_TIME: Duration = Duration::from_mins(3);
-/// The share is also at least the use of the budget above this fraction, not counting the hints of
-/// unhealthy members. The set then slows down before hints that can be delivered are evicted.
+/// The share is also at least the use of the budget by the hints of healthy members, above this
+/// fraction. The set then slows down before hints that can be delivered are evicted.
 const PRESSURE_THRESHOLD: f64 = 0.5;
 
 /// The member to which hints belong, whichever disk that is when they are delivered.
@@ -52,8 +55,9 @@ pub struct Hint {
 }
 
 impl Hint {
+    /// Returns at least 1, so that a grant of bytes also covers an empty shard.
     pub fn get_length(&self) -> u64 {
-        self.frames.iter().map(|frame| frame.len() as u64).sum()
+        self.frames.iter().map(|frame| frame.len() as u64).sum::<u64>().max(1)
     }
 }
 
@@ -63,8 +67,8 @@ pub enum DeliveryOutcome {
     Delivered,
     /// The upload has ended, or was published without the part.
     Obsolete,
-    /// The network is too slow, so the hint is not sent again.
-    Overdue,
+    /// The network between the two nodes is too slow, so other nodes should rebuild the member's shards.
+    TimedOut,
     Failed,
 }
 
@@ -78,6 +82,7 @@ struct StoreState {
     reserved_bytes: u64,
     /// A queue exists for as long as its delivery task runs.
     queues: BTreeMap<Recipient, HintQueue>,
+    outages: Outages,
     is_draining: bool,
     reserved_gauge: Gauge,
     hint_gauge: Gauge,
@@ -100,13 +105,20 @@ impl StoreState {
         self.queues.values().map(HintQueue::get_charged_bytes).sum()
     }
 
+    fn count_bytes_of(&self, is_selected: impl Fn(Recipient, &HintQueue) -> bool) -> u64 {
+        let queues =
+            self.queues.iter().filter(|&(&recipient, queue)| is_selected(recipient, queue));
+        queues.map(|(_, queue)| queue.get_charged_bytes()).sum()
+    }
+
     /// Evicts hints until the store is within its limit, and returns whether that succeeded. The
     /// member that has been unhealthy for longest loses its hints first.
     fn evict_excess(&mut self) -> bool {
         while self.reserved_bytes + self.count_hint_bytes() > self.limit_bytes {
-            let queues = self.queues.values_mut().filter(|queue| queue.has_waiting_hint());
-            let Some(queue) = queues.min_by_key(|queue| (queue.is_healthy, queue.created_at))
-            else {
+            let queues = self.queues.iter_mut().filter(|(_, queue)| queue.has_waiting_hint());
+            let Some((_, queue)) = queues.min_by_key(|(recipient, queue)| {
+                (queue.is_healthy, self.outages.get_start(**recipient))
+            }) else {
                 return false;
             };
             queue.evict_hint();
@@ -116,18 +128,15 @@ impl StoreState {
         true
     }
 
-    /// Returns the share of a saturated disk of `set` that its hints should get.
-    fn compute_share_percent(&self, set: SetId) -> u8 {
+    /// Returns the share of the saturated disk of `recipient` that its hints should get.
+    fn compute_share_percent(&self, recipient: Recipient) -> u8 {
         if self.is_draining {
             return MAX_HINT_SHARE_PERCENT;
         }
-        let set_queues = self.queues.iter().filter(|(recipient, _)| recipient.set == set);
-        let quiet_time = set_queues.map(|(_, queue)| queue.created_at.elapsed()).min();
-        let healthy_queues = self.queues.values().filter(|queue| queue.is_healthy);
-        let used_bytes =
-            self.reserved_bytes + healthy_queues.map(HintQueue::get_charged_bytes).sum::<u64>();
+        let quiet_time = self.outages.find_latest_start_in_set(recipient).elapsed();
+        let used_bytes = self.count_bytes_of(|_, queue| queue.is_healthy);
         let share = MIN_SHARE
-            .max(quiet_time.unwrap_or_default().div_duration_f64(SHARE_GROWTH_TIME))
+            .max(quiet_time.div_duration_f64(SHARE_GROWTH_TIME))
             .max(used_bytes as f64 / self.limit_bytes as f64 - PRESSURE_THRESHOLD);
         ((share * 100.0) as u8).min(MAX_HINT_SHARE_PERCENT)
     }
@@ -139,8 +148,9 @@ impl HintStore {
             limit_bytes,
             reserved_bytes: 0,
             queues: BTreeMap::new(),
+            outages: Outages::default(),
             is_draining: false,
-            reserved_gauge: gauge!("barrow_write_retained_bytes"),
+            reserved_gauge: gauge!("barrow_write_straggler_bytes"),
             hint_gauge: gauge!("barrow_hint_bytes"),
         })))
     }
@@ -153,13 +163,44 @@ impl HintStore {
         output
     }
 
-    /// Reserves `byte_count` bytes, and evicts hints if necessary. Returns `None` if all
-    /// reservations together would exceed `max_fraction` of the budget.
-    pub fn reserve_bytes(&self, byte_count: u64, max_fraction: f64) -> Option<Reservation> {
+    /// Reserves `byte_count` bytes, and evicts hints if necessary. Returns `None` if they do not fit.
+    pub fn reserve_bytes(&self, byte_count: u64) -> Option<Reservation> {
+        self.reserve_within(byte_count, |state| state.limit_bytes)
+    }
+
+    /// Reserves a stream that outlives its request, and `byte_count` bytes for it.
+    pub fn reserve_stream(&self, byte_count: u64) -> Option<Reservation> {
+        let stream_cost = self.0.lock().limit_bytes.div_ceil(MAX_STREAM_COUNT);
+        self.reserve_bytes(stream_cost + byte_count)
+    }
+
+    /// Reserves `byte_count` bytes for all shards of a part. They only insure against a failure, so
+    /// they get half of what is left by the hints that are likely to be delivered.
+    pub fn reserve_part(&self, byte_count: u64) -> Option<Reservation> {
+        self.reserve_within(byte_count, |state| {
+            let hint_bytes = state.count_bytes_of(|recipient, queue| {
+                queue.is_healthy || state.outages.is_recent(recipient)
+            });
+            state.limit_bytes.saturating_sub(hint_bytes) / 2
+        })
+    }
+
+    /// Returns whether the streams that a quorum can spare should end: they are about to use up the
+    /// budget, or would delay the stop of this node.
+    pub fn should_drop_spare_streams(&self) -> bool {
+        let state = self.0.lock();
+        state.is_draining || state.reserved_bytes > state.limit_bytes / 4 * 3
+    }
+
+    /// Returns `None` if all reservations together would exceed the result of `compute_limit`.
+    fn reserve_within(
+        &self,
+        byte_count: u64,
+        compute_limit: impl FnOnce(&StoreState) -> u64,
+    ) -> Option<Reservation> {
         let is_reserved = self.change_state(|state| {
-            let max_bytes = (state.limit_bytes as f64 * max_fraction) as u64;
             state.reserved_bytes += byte_count;
-            let fits = state.reserved_bytes <= max_bytes && state.evict_excess();
+            let fits = state.reserved_bytes <= compute_limit(state) && state.evict_excess();
             if !fits {
                 state.reserved_bytes -= byte_count;
             }
@@ -172,9 +213,10 @@ impl HintStore {
     pub fn insert_hint(&self, recipient: Recipient, hint: Hint, is_healthy: bool) -> bool {
         counter!("barrow_hints_created_total").increment(1);
         self.change_state(|state| {
+            state.outages.record_hint(recipient);
             let is_new = !state.queues.contains_key(&recipient);
             let charged_bytes = hint.get_length().max(state.limit_bytes / MAX_HINT_COUNT.get());
-            let create_queue = || HintQueue::new(recipient.member, is_healthy, Instant::now());
+            let create_queue = || HintQueue::new(recipient.member, is_healthy);
             let queue = state.queues.entry(recipient).or_insert_with(create_queue);
             queue.insert_hint(hint, charged_bytes);
             state.evict_excess();
@@ -184,6 +226,9 @@ impl HintStore {
 
     /// Records the health of `recipient`, and removes its hints that are older than `max_age`.
     pub fn review_queue(&self, recipient: Recipient, is_healthy: bool, max_age: Duration) {
+        if is_healthy {
+            self.0.lock().outages.record_recovery(recipient);
+        }
         self.change_queue(recipient, |queue| {
             queue.is_healthy = is_healthy;
             count_discarded_hints("expired", queue.remove_expired_hints(max_age));
@@ -201,9 +246,9 @@ impl HintStore {
         let queue = &state.queues[&recipient];
         OfferHints {
             gateway,
-            parts: queue.list_parts(),
+            uploads: queue.list_offered_uploads(),
             sending_bytes: queue.get_sending_bytes(),
-            share_percent: state.compute_share_percent(recipient.set),
+            share_percent: state.compute_share_percent(recipient),
         }
     }
 
@@ -213,14 +258,13 @@ impl HintStore {
     }
 
     pub fn finish_delivery(&self, recipient: Recipient, hint: &Hint, outcome: DeliveryOutcome) {
-        let is_removed = self.change_queue(recipient, |queue| {
-            queue.finish_delivery(hint, outcome == DeliveryOutcome::Failed)
-        });
+        let is_removed = self.change_queue(recipient, |queue| queue.finish_delivery(hint, outcome));
         match outcome {
             DeliveryOutcome::Delivered => counter!("barrow_hints_delivered_total").increment(1),
             DeliveryOutcome::Obsolete => count_discarded_hints("obsolete", 1),
-            DeliveryOutcome::Overdue => count_discarded_hints("expired", 1),
-            DeliveryOutcome::Failed => count_discarded_hints("failed", is_removed.into()),
+            DeliveryOutcome::TimedOut | DeliveryOutcome::Failed => {
+                count_discarded_hints("failed", is_removed.into())
+            }
         }
     }
 
@@ -229,9 +273,12 @@ impl HintStore {
         self.0.lock().is_draining = true;
     }
 
-    /// Returns whether a healthy member still has hints.
-    pub fn has_deliverable_hints(&self) -> bool {
-        self.0.lock().queues.values().any(|queue| queue.is_healthy && !queue.is_empty())
+    /// Returns the members that are offered hints, each with the size of those.
+    pub fn list_backlogs(&self) -> Vec<(Recipient, u64)> {
+        let state = self.0.lock();
+        let queues =
+            state.queues.iter().filter(|(_, queue)| !queue.is_suspended() && !queue.is_empty());
+        queues.map(|(&recipient, queue)| (recipient, queue.count_shard_bytes())).collect()
     }
 
     fn change_queue<T>(&self, recipient: Recipient, change: impl FnOnce(&mut HintQueue) -> T) -> T {

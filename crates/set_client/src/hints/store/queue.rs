@@ -1,19 +1,21 @@
-//! The hints of one member, and the order in which they are delivered and evicted.
+//! The hints of one member, and the order in which they are evicted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_protocol::messages::HintGrant;
+use barrow_protocol::messages::{HintGrant, OfferedUpload};
 use barrow_types::{MemberIndex, PartNumber, PartVersion, UploadRef};
 use tokio::time::Instant;
 
-use super::Hint;
+use super::{DeliveryOutcome, Hint};
 use crate::health::selection::compute_affinity;
 
 /// A hint is discarded after this many failed deliveries, so that its shard can be rebuilt.
 const MAX_FAILURE_COUNT: u8 = 3;
-/// The hints of further uploads are delivered too, but do not keep their shards from being rebuilt.
+/// Further uploads are offered once these have been delivered.
 const MAX_OFFERED_UPLOADS: usize = 1024;
+/// After a delivery has timed out, nothing is offered for this long, so that other nodes rebuild the shards.
+const SUSPENSION_TIME: Duration = Duration::from_secs(30);
 
 /// Orders uploads by their affinity to the member, which is the same on every gateway. A slow member
 /// loses its streams in this order too.
@@ -35,8 +37,7 @@ pub struct HintQueue {
     member: MemberIndex,
     /// Whether the member is neither slow nor failed.
     pub is_healthy: bool,
-    /// Since when the member has had hints without interruption.
-    pub created_at: Instant,
+    suspended_until: Instant,
     /// No value is empty.
     uploads: BTreeMap<UploadKey, UploadHints>,
     charged_bytes: u64,
@@ -46,11 +47,11 @@ pub struct HintQueue {
 }
 
 impl HintQueue {
-    pub fn new(member: MemberIndex, is_healthy: bool, created_at: Instant) -> Self {
+    pub fn new(member: MemberIndex, is_healthy: bool) -> Self {
         Self {
             member,
             is_healthy,
-            created_at,
+            suspended_until: Instant::now(),
             uploads: BTreeMap::new(),
             charged_bytes: 0,
             waiting_count: 0,
@@ -62,12 +63,21 @@ impl HintQueue {
         self.uploads.is_empty()
     }
 
+    pub fn is_suspended(&self) -> bool {
+        Instant::now() < self.suspended_until
+    }
+
     pub fn has_waiting_hint(&self) -> bool {
         self.waiting_count > 0
     }
 
     pub fn get_charged_bytes(&self) -> u64 {
         self.charged_bytes
+    }
+
+    pub fn count_shard_bytes(&self) -> u64 {
+        let entries = self.uploads.values().flat_map(|upload| upload.entries.values());
+        entries.map(|entry| entry.hint.get_length()).sum()
     }
 
     pub fn get_sending_bytes(&self) -> u64 {
@@ -125,43 +135,46 @@ impl HintQueue {
         }
     }
 
-    pub fn list_parts(&self) -> Vec<(UploadRef, Vec<PartNumber>)> {
-        let list_numbers =
-            |hints: &UploadHints| hints.entries.keys().map(|&(number, _)| number).collect();
-        let uploads = self.uploads.iter().rev().take(MAX_OFFERED_UPLOADS);
-        uploads.map(|(&(_, upload), hints)| (upload, list_numbers(hints))).collect()
+    pub fn list_offered_uploads(&self) -> Vec<OfferedUpload> {
+        let describe_upload = |(&(_, upload), hints): (&UploadKey, &UploadHints)| {
+            let waiting = hints.entries.values().filter(|entry| !entry.is_sending);
+            OfferedUpload {
+                upload,
+                part_numbers: hints.entries.keys().map(|&(number, _)| number).collect(),
+                waiting_bytes: waiting.map(|entry| entry.hint.get_length()).sum(),
+            }
+        };
+        let upload_count = if self.is_suspended() { 0 } else { MAX_OFFERED_UPLOADS };
+        self.uploads.iter().rev().take(upload_count).map(describe_upload).collect()
     }
 
     /// Marks the hints that `grant` permits as being sent, and returns them grouped by upload.
-    ///
-    /// Awaited uploads go first. A healthy member then gets the oldest upload, which is likely to be
-    /// completed next. A slow one may never get all hints, so it gets those that are evicted last.
     pub fn start_deliveries(&mut self, grant: &HintGrant) -> Vec<Hint> {
-        let is_awaited = |upload: &UploadRef| grant.awaited_uploads.contains(upload);
-        let mut uploads = Vec::from_iter(self.uploads.iter_mut().rev());
-        uploads.sort_by_cached_key(|((_, upload), _)| {
-            (!is_awaited(upload), self.is_healthy.then_some(upload.id.nonce))
-        });
-        let (mut hints, mut started_bytes) = (Vec::new(), 0);
-        for ((_, upload), upload_hints) in uploads {
-            let limit_bytes =
-                if is_awaited(upload) { grant.awaited_limit_bytes } else { grant.limit_bytes };
+        let mut hints = Vec::new();
+        for &(upload, limit_bytes) in &grant.uploads {
+            let key = self.build_key(upload);
+            let Some(upload_hints) = self.uploads.get_mut(&key) else { continue };
             let mut waiting = upload_hints.entries.values_mut().filter(|entry| !entry.is_sending);
+            let mut started_bytes = 0;
             while started_bytes < limit_bytes
                 && let Some(entry) = waiting.next()
             {
                 entry.is_sending = true;
-                started_bytes += entry.charged_bytes;
+                started_bytes += entry.hint.get_length();
                 hints.push(entry.hint.clone());
             }
+            self.sending_bytes += started_bytes;
         }
         self.waiting_count -= hints.len();
-        self.sending_bytes += started_bytes;
         hints
     }
 
     /// Returns whether `hint` was removed. Otherwise it waits for another delivery.
-    pub fn finish_delivery(&mut self, hint: &Hint, has_failed: bool) -> bool {
+    pub fn finish_delivery(&mut self, hint: &Hint, outcome: DeliveryOutcome) -> bool {
+        let has_failed = matches!(outcome, DeliveryOutcome::Failed | DeliveryOutcome::TimedOut);
+        if outcome == DeliveryOutcome::TimedOut {
+            self.suspended_until = Instant::now() + SUSPENSION_TIME;
+        }
         let key = self.build_key(hint.upload);
         let attempt = (hint.part.number, hint.part.version);
         let entry = self.uploads.get_mut(&key).and_then(|upload| upload.entries.get_mut(&attempt));
@@ -169,7 +182,7 @@ impl HintQueue {
         entry.is_sending = false;
         entry.failure_count += u8::from(has_failed);
         self.waiting_count += 1;
-        self.sending_bytes -= entry.charged_bytes;
+        self.sending_bytes -= hint.get_length();
         let is_finished = !has_failed || entry.failure_count >= MAX_FAILURE_COUNT;
         if is_finished {
             self.remove_waiting_hint(key, attempt);

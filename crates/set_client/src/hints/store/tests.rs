@@ -28,11 +28,11 @@ fn build_offer(store: &HintStore, member: MemberIndex) -> OfferHints {
 }
 
 fn count_hints(store: &HintStore, member: MemberIndex) -> usize {
-    build_offer(store, member).parts.iter().map(|(_, numbers)| numbers.len()).sum()
+    build_offer(store, member).uploads.iter().map(|offered| offered.part_numbers.len()).sum()
 }
 
 fn create_grant(hint_count: u64) -> HintGrant {
-    HintGrant { limit_bytes: hint_count * HINT_BYTES, ..HintGrant::default() }
+    HintGrant { uploads: vec![(create_upload(1), hint_count * HINT_BYTES)] }
 }
 
 #[tokio::test(start_paused = true)]
@@ -42,10 +42,13 @@ async fn gateways_keep_the_same_whole_uploads_whatever_the_order_of_parts() {
         for number in 1..=10 {
             nonces.into_iter().for_each(|nonce| insert_hint(&store, 0, nonce, number));
         }
-        build_offer(&store, 0).parts
+        build_offer(&store, 0).uploads
     });
     assert_eq!(offers[0], offers[1]);
-    assert_eq!(Vec::from_iter(offers[0].iter().map(|(_, numbers)| numbers.len())), [10, 10]);
+    assert_eq!(
+        Vec::from_iter(offers[0].iter().map(|offered| offered.part_numbers.len())),
+        [10, 10]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,7 +59,7 @@ async fn member_that_is_unhealthy_for_longest_loses_its_hints_first() {
         advance(Duration::from_secs(1)).await;
     }
     store.review_queue(create_recipient(0), true, Duration::MAX);
-    let _reservation = store.reserve_bytes(5 * HINT_BYTES, 1.0).unwrap();
+    let _reservation = store.reserve_bytes(5 * HINT_BYTES).unwrap();
     assert_eq!([0, 1, 2].map(|member| count_hints(&store, member)), [4, 0, 3]);
 }
 
@@ -65,9 +68,8 @@ async fn reservations_and_running_deliveries_are_never_evicted() {
     let store = HintStore::new(4 * HINT_BYTES);
     (1..=2).for_each(|number| insert_hint(&store, 0, 1, number));
     assert_eq!(store.start_deliveries(create_recipient(0), &create_grant(2)).len(), 2);
-    assert!(store.reserve_bytes(3 * HINT_BYTES, 1.0).is_none());
-    assert!(store.reserve_bytes(2 * HINT_BYTES, 0.25).is_none());
-    let reservation = store.reserve_bytes(2 * HINT_BYTES, 1.0).unwrap();
+    assert!(store.reserve_bytes(3 * HINT_BYTES).is_none());
+    let reservation = store.reserve_bytes(2 * HINT_BYTES).unwrap();
     insert_hint(&store, 0, 1, 3);
     assert_eq!(count_hints(&store, 0), 2);
     drop(reservation);
@@ -76,19 +78,39 @@ async fn reservations_and_running_deliveries_are_never_evicted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn awaited_upload_goes_first_and_has_its_own_limit() {
-    let store = HintStore::new(100 * HINT_BYTES);
-    (1..=3).for_each(|nonce| (1..=2).for_each(|number| insert_hint(&store, 0, nonce, number)));
+async fn retained_parts_displace_only_the_hints_of_a_long_outage() {
+    let store = HintStore::new(8 * HINT_BYTES);
+    (1..=6).for_each(|number| insert_hint(&store, 0, 1, number));
+    assert!(store.reserve_part(2 * HINT_BYTES).is_none());
+    advance(Duration::from_mins(2)).await;
+    assert!(store.reserve_part(5 * HINT_BYTES).is_none());
+    assert!(store.reserve_part(4 * HINT_BYTES).is_some());
+    assert_eq!(count_hints(&store, 0), 4);
     store.review_queue(create_recipient(0), true, Duration::MAX);
-    let start_deliveries = |grant| {
-        let hints = store.start_deliveries(create_recipient(0), &grant);
-        Vec::from_iter(hints.iter().map(|hint| hint.upload.id.nonce))
-    };
-    let awaited_uploads = vec![create_upload(3)];
-    let grant = HintGrant { limit_bytes: 1, awaited_uploads, awaited_limit_bytes: u64::MAX };
-    assert_eq!(start_deliveries(grant), [3, 3]);
-    assert_eq!(start_deliveries(create_grant(3)), [1, 1, 2]);
-    assert_eq!(build_offer(&store, 0).sending_bytes, 5 * HINT_BYTES);
+    assert!(store.reserve_part(3 * HINT_BYTES).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_member_whose_hints_were_all_evicted_does_not_displace_those_of_a_newer_fault() {
+    let store = HintStore::new(4 * HINT_BYTES);
+    insert_hint(&store, 0, 1, 1);
+    advance(Duration::from_secs(10)).await;
+    (1..=4).for_each(|number| insert_hint(&store, 1, 1, number));
+    assert!(store.remove_empty_queue(create_recipient(0)));
+    advance(Duration::from_secs(10)).await;
+    insert_hint(&store, 0, 1, 2);
+    assert_eq!([0, 1].map(|member| count_hints(&store, member)), [0, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delivery_that_times_out_suspends_the_offers_but_discards_nothing() {
+    let (store, recipient) = (HintStore::new(100 * HINT_BYTES), create_recipient(0));
+    (1..=2).for_each(|number| insert_hint(&store, 0, 1, number));
+    let hints = store.start_deliveries(recipient, &create_grant(1));
+    store.finish_delivery(recipient, &hints[0], DeliveryOutcome::TimedOut);
+    assert_eq!(count_hints(&store, 0), 0);
+    advance(Duration::from_mins(1)).await;
+    assert_eq!(count_hints(&store, 0), 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,6 @@ use barrow_protocol::messages::{Progress, ShardTarget};
 use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other, may_commit};
 use barrow_types::{MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
-use crate::health::compute_median;
 use crate::health::selection::SetLoad;
 
 /// The time between two calls of [`StreamStates::review_streams`].
@@ -22,6 +21,11 @@ const REVIEWS_PER_FULL_POLL: u128 = 12;
 const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
 /// The same while fewer than 9 of its disks respond.
 pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// After the quorum, the stream to a lagging disk is replaced by a hint if it takes this much longer.
+/// That exceeds the lag that any upload tolerates.
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(5);
+/// A stream that the quorum can spare ends after this long even if its shard must then be rebuilt.
+const SPARE_STREAM_TIMEOUT: Duration = Duration::from_mins(1);
 /// How many streams may follow the first one to a member.
 const MAX_REOPEN_COUNT: u8 = 8;
 
@@ -33,6 +37,8 @@ pub struct Review {
     pub refusing: MemberSet,
     /// The members that have reached the step for which the attempt waits.
     pub ready: MemberSet,
+    /// The members whose whole shard is in memory.
+    pub retained: MemberSet,
     pub is_budget_scarce: bool,
 }
 
@@ -115,18 +121,6 @@ impl StreamStates {
         Ok(())
     }
 
-    /// Returns the median write delay that the open streams had ahead of them.
-    pub fn get_median_delay(&self) -> Duration {
-        compute_median(self.opened.iter().map(|member| self.delays[member])).unwrap_or_default()
-    }
-
-    /// Makes the members without a stream standby streams, and returns them.
-    pub fn add_standby_streams(&mut self) -> MemberSet {
-        self.standby = !self.unfinished;
-        self.unfinished = MemberSet::ALL;
-        self.standby
-    }
-
     pub fn restart_timeout(&mut self) {
         self.time_without_progress = Duration::ZERO;
     }
@@ -166,11 +160,15 @@ impl StreamStates {
         self.reopen_streams(voided)
     }
 
-    /// Gives `member`, whose stream has failed, a standby stream. Returns it, unless it has had too many.
-    pub fn reopen_as_standby(&mut self, member: MemberIndex) -> MemberSet {
+    /// Makes `member`, which has no stream, a standby. Returns false if it has had too many streams,
+    /// or if the quorum is complete.
+    pub fn add_standby(&mut self, member: MemberIndex) -> bool {
+        if self.committed.len() >= WRITE_QUORUM {
+            return false;
+        }
         let members = self.reopen_streams(MemberSet::from_iter([member]));
         self.standby = self.standby | members;
-        members
+        !members.is_empty()
     }
 
     fn reopen_streams(&mut self, members: MemberSet) -> MemberSet {
@@ -217,10 +215,17 @@ impl StreamStates {
         let health = review.load.health.restrict_to(self.unfinished - ending);
         let usable = self.unfinished | self.committed;
         let load = SetLoad { health, ..review.load };
-        let required = load.select_required(usable, self.target.upload.id);
+        let is_standby_needed =
+            (usable - self.standby - health.slow - health.failed).len() < WRITE_QUORUM;
+        let candidates = if is_standby_needed { usable } else { usable - self.standby };
+        let required = load.select_required(candidates, self.target.upload.id);
         self.standby = self.standby - (required - health.failed);
-        if review.is_budget_scarce || self.time_without_progress >= OUTAGE_TIMEOUT {
+        if review.is_budget_scarce || self.time_without_progress >= SPARE_STREAM_TIMEOUT {
             self.drop_streams(usable - required);
+        } else if self.committed.len() >= WRITE_QUORUM
+            && self.time_without_progress >= HANDOFF_TIMEOUT
+        {
+            self.drop_streams((usable - required) & review.retained);
         }
 
         let has_quorum = (usable - health.failed).len() >= WRITE_QUORUM;

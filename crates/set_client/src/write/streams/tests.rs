@@ -95,6 +95,33 @@ fn stream_to_a_hanging_disk_stays_until_the_budget_is_scarce() {
 }
 
 #[test]
+fn stream_to_a_hanging_disk_ends_soon_after_the_quorum_only_if_it_leaves_a_hint() {
+    let mut states = create_states();
+    let review = Review { retained: MemberSet::from_iter([0]), ..create_review(0..2) };
+    commit_shards(&mut states, 2..12, &StartVector::default());
+    let mut drops = Vec::new();
+    for count in 0..1000 {
+        states.review_streams(review).unwrap();
+        drops.extend(states.take_dropped().iter().map(|member| (member, REVIEW_INTERVAL * count)));
+        if states.unfinished.is_empty() {
+            break;
+        }
+    }
+    assert_eq!(drops, [(0, HANDOFF_TIMEOUT), (1, SPARE_STREAM_TIMEOUT)]);
+}
+
+#[test]
+fn standby_stays_idle_while_nine_healthy_members_have_streams() {
+    let mut states = create_states();
+    states.record_failure(0, false);
+    states.add_standby(0);
+    states.review_streams(create_review(1..3)).unwrap();
+    assert_eq!(states.standby, MemberSet::from_iter([0]));
+    states.review_streams(create_review(1..4)).unwrap();
+    assert_eq!(states.standby, MemberSet::EMPTY);
+}
+
+#[test]
 fn timeout_is_shorter_without_a_quorum_and_reports_the_members_that_advanced() {
     for (failed, ready, timeout) in [(0..5, 5..11, OUTAGE_TIMEOUT), (0..0, 0..2, PROGRESS_TIMEOUT)]
     {
@@ -156,7 +183,7 @@ fn commits_that_a_start_has_voided_are_requested_a_bounded_number_of_times() {
 fn standby_stream_starts_only_once_the_quorum_needs_it_and_its_disk_works() {
     let (mut states, mut review) = (create_states(), create_review(9..12));
     (9..12).for_each(|member| states.record_failure(member, false));
-    assert_eq!(states.add_standby_streams(), (9..12).collect());
+    assert!((9..12).all(|member| states.add_standby(member)));
     let mut review_with_slow_disk = create_review(10..12);
     review_with_slow_disk.load.health.slow.insert(9);
     states.review_streams(review_with_slow_disk).unwrap();

@@ -1,0 +1,111 @@
+//! Hints that arrive late, or too slowly.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use barrow_disk::UploadFile;
+use barrow_gateway::ListedPart;
+use barrow_protocol::envelope::StreamCall;
+use barrow_protocol::messages::WriteHint;
+use barrow_types::UploadRef;
+use tokio::time::{Instant, sleep};
+
+use super::holder_counts::sample_status;
+use super::status::{SECOND, Upload};
+use super::{ONE_SET, delay_calls, run_test};
+use crate::wait::wait_until;
+use crate::workload::Workload;
+
+/// The gateway of an [`Upload`] is node 0, so a member on another node is chosen to miss the shard.
+fn find_absent_member(workload: &Workload<'_>) -> usize {
+    let world = workload.world;
+    usize::from(world.sets[0].get_node(0) == world.nodes[0])
+}
+
+/// Stores part 1 while a member is down, and then starts that member.
+async fn store_part_without_member<'a>(
+    workload: &'a Workload<'a>,
+) -> Result<(Upload<'a>, ListedPart)> {
+    // A new cluster reaches the version that has hints within seconds.
+    sleep(Duration::from_mins(1)).await;
+    let (world, upload) = (workload.world, Upload::create(workload).await?);
+    world.kill_node(world.sets[0].get_node(find_absent_member(workload)));
+    workload.fixed_payload_size.set(100);
+    // The gateway learns of the failure from this.
+    workload.get_status().await?;
+    world.get_endpoint(world.nodes[0]).node.cluster.list_sets()[0].measure_load().await;
+    let part = upload.send_part(1, workload.generate_payload()).await?;
+    Ok((upload, part))
+}
+
+/// Starts the absent member, and returns once its hint is on the network, where it stays for `delay`.
+async fn start_delayed_delivery(workload: &Workload<'_>, delay: Duration) -> Result<()> {
+    let (world, is_sent) = (workload.world, Arc::new(AtomicBool::new(false)));
+    let flag = is_sent.clone();
+    delay_calls(world, move |_, call| {
+        (call.method == WriteHint::METHOD).then_some(delay).inspect(|_| flag.store(true, Relaxed))
+    });
+    world.start_node(world.sets[0].get_node(find_absent_member(workload)));
+    let deadline = Instant::now() + Duration::from_mins(1);
+    while !is_sent.load(Relaxed) {
+        ensure!(Instant::now() < deadline, "the gateway sends no hint");
+        sleep(SECOND / 100).await;
+    }
+    Ok(())
+}
+
+async fn wait_for_twelve_holders(workload: &Workload<'_>) -> Result<()> {
+    wait_until("the object has 12 holders", async || {
+        let counts = sample_status(workload.world).await?.objects_by_live_holders;
+        Ok((counts[12] == 1).then_some(()).context("it has fewer"))
+    })
+    .await
+}
+
+#[test]
+fn late_hint_of_a_replaced_part_does_not_bring_that_part_back() -> Result<()> {
+    for is_published_first in [false, true] {
+        run_test(1, ONE_SET, async |workload| {
+            let (world, key) = (workload.world, &workload.keys[0].name);
+            let (upload, _) = store_part_without_member(workload).await?;
+            let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+            let old_part = gateway.list_parts(key, upload.1).await?.parts.remove(0);
+            let old_path = UploadFile::Shard(old_part).get_path(UploadRef::new(key, upload.1));
+            // A replacement may wait for 2 s, and a delivery may take 3 s.
+            start_delayed_delivery(workload, 29 * SECOND / 10).await?;
+
+            let new_part = upload.send_part(1, workload.generate_payload()).await?;
+            if !is_published_first {
+                sleep(10 * SECOND).await;
+                let listed = gateway.list_parts(key, upload.1).await?.parts.remove(0);
+                ensure!(listed.md5 == new_part.md5, "ListParts shows the replaced body");
+            }
+            upload.complete(new_part).await?;
+            sleep(10 * SECOND).await;
+            wait_for_twelve_holders(workload).await?;
+            wait_until("no drive has the replaced shard", async || {
+                let copies = world.sets[0].find_copies(&old_path);
+                Ok(copies.is_empty().then_some(()).context("a drive has it"))
+            })
+            .await
+        })
+        .with_context(|| format!("is_published_first={is_published_first}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn gateway_with_a_slow_link_does_not_keep_repair_from_rebuilding_its_hints() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (upload, part) = store_part_without_member(workload).await?;
+        upload.complete(part).await?;
+        start_delayed_delivery(workload, Duration::from_mins(10)).await?;
+        let started_at = Instant::now();
+        wait_for_twelve_holders(workload).await?;
+        ensure!(started_at.elapsed() < 25 * SECOND, "repair took {:?}", started_at.elapsed());
+        Ok(())
+    })
+}
