@@ -8,7 +8,7 @@ use barrow_buffer::FileBytes;
 use barrow_types::{ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
 
-use crate::disk::uploads::reader::check_read_range;
+use crate::disk::uploads::reader::{check_read_range, read_range};
 use crate::disk::uploads::records::read_manifest_file;
 use crate::files::ignore_error;
 use crate::format::{get_prefix_path, get_upload_path, parse_upload_name};
@@ -71,14 +71,14 @@ impl ReadOnlyDisk {
         part: &PartInfo,
         range: Range<u64>,
     ) -> DiskResult<FileBytes> {
-        let size = check_read_range(part, &range)?;
+        let (size, io) = (check_read_range(part, &range)?, self.0.io.clone());
         let [shard_path, corrupt_path] = [UploadFile::Shard, UploadFile::Corrupt]
             .map(|kind| self.get_path(upload, &kind(part.clone())));
         let read = move |file_system: &dyn FileSystem| {
             let open = |path| file_system.open_file(path, OpenMode::Read);
             let file = ignore_error(ErrorKind::NotFound, open(&shard_path))?;
             let file = file.map_or_else(|| open(&corrupt_path), Ok)?;
-            Ok(file.read_for_sending(range.start, size as usize)?)
+            read_range(&io, &*file, range.start, size)
         };
         self.0.io.run_request(Request::new(IoClass::Repair, Transfer::Read(size)), read).await
     }

@@ -105,8 +105,11 @@ impl Membership {
 
     /// Returns the moves whose sources have had no member since, the latest first.
     pub fn list_departures(&self) -> impl Iterator<Item = &Move> {
-        self.list_moves().filter(|&entry| {
-            entry.source != entry.target && self.find_disk_move(entry.source) == Some(entry)
+        let mut later_disks = BTreeSet::new();
+        // The target comes first, which excludes the first move of a created set's member.
+        self.list_moves().filter(move |entry| {
+            later_disks.insert(entry.target);
+            later_disks.insert(entry.source)
         })
     }
 
@@ -118,6 +121,9 @@ impl Membership {
     /// Returns the disks that have had the member and no other since, the latest first. They may
     /// still have its shards.
     pub fn list_former_disks(&self, set: SetId, member: MemberIndex) -> Vec<DiskId> {
+        if self.find_member_move(set, member).is_none() {
+            return Vec::new();
+        }
         let is_of_member = |entry: &&Move| entry.set == set && entry.member == member;
         self.list_departures().filter(is_of_member).map(|entry| entry.source).collect()
     }

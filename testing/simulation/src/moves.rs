@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use barrow_maintenance::DrainSelection;
-use barrow_protocol::reports::SpareState;
+use barrow_protocol::reports::{Health, SpareState};
 use barrow_types::{MoveCause, SET_SIZE};
 use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::checks::convergence::{check_convergence, list_stored_objects, wait_until_readable};
+use crate::checks::open_uploads::abort_repaired_uploads;
 use crate::checks::survivors::check_eight_survivors;
 use crate::client::send_request;
 use crate::faults::inject_transient_faults;
@@ -188,6 +189,13 @@ async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
             spare.state == SpareState::Erasing
                 || (spare.state == SpareState::Vacated && is_reusable(&spare.id))
         });
+        if is_erasing && status.health == Health::AtRisk {
+            // An unacknowledged part of an earlier release can pass for a lost one, and keeps its
+            // set's vacated disks until the operator aborts its upload.
+            for bucket in workload.list_buckets() {
+                _ = abort_repaired_uploads(workload, bucket).await?;
+            }
+        }
         let is_settled = moves.takeovers.is_empty()
             && moves.drains.is_empty()
             && moves.pending_set_count == 0

@@ -20,6 +20,7 @@ pub async fn wait_until<T>(goal: &str, check: impl AsyncFn() -> Result<Result<T>
             Err(error) if obstacle.is_some() && error.is::<StoreError>() => {}
             Err(error) => obstacle = Some(error),
         }
+        tracing::debug!(goal, obstacle = obstacle.as_ref().map(|it| format!("{it:#}")), "waiting");
         sleep((start.elapsed() / 2).clamp(Duration::from_millis(500), MAX_POLL_INTERVAL)).await;
     }
     Err(obstacle

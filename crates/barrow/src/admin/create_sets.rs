@@ -110,6 +110,9 @@ async fn wait_for_sets(client: &AdminClient) -> Result<usize> {
 fn list_remaining_work(status: &ClusterStatus) -> Vec<String> {
     let drains = status.moves.drains.iter().filter(|drain| drain.cause == MoveCause::NewSet);
     let drains = drains.map(|drain| format!("{}: {}", drain.disk, describe_drain(drain)));
+    let departures = status.moves.departures.iter().filter(|it| it.cause == MoveCause::NewSet);
+    let departures =
+        departures.map(|it| format!("{}: is erased once set {} is healthy", it.disk, it.set));
     let summary = format!("pending sets: {}", status.moves.pending_set_count);
-    [summary].into_iter().chain(drains).collect()
+    [summary].into_iter().chain(drains).chain(departures).collect()
 }

@@ -101,14 +101,17 @@ fn list_remaining_work(status: &ClusterStatus, names: &[String]) -> Result<Vec<S
         lines.push(format!("{}: {}", disk.id, describe_drain(drain)));
     }
     for departure in status.moves.departures.iter().filter(|entry| is_selected(&entry.disk)) {
-        let Departure { disk, target, .. } = departure;
+        let Departure { disk, set, target, .. } = departure;
         if list_disks(status).any(|other| other.id == *target && other.repair.is_blocked) {
             bail!(
                 "keep {disk}, because the repair of {target} is blocked; see `barrow admin status`"
             );
         }
         if !is_replaced(status, departure) {
-            lines.push(format!("{disk}: {target} is checking its files"));
+            lines.push(match departure.is_refilled {
+                true => format!("{disk}: set {set} may still need it; see `barrow admin status`"),
+                false => format!("{disk}: {target} is checking its files"),
+            });
         }
     }
     Ok(lines)

@@ -138,12 +138,12 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
             "Watches  at the kernel's limit: on {unwatched_count} disks, a file that is removed from an object below 1 GB counts until the next inventory pass"
         )?;
     }
-    let MoveStatus { spare_count, ready_spare_count, drains, .. } = &cluster.moves;
+    let MoveStatus { spare_count, ready_spare_count, reserved_spare_count, drains, .. } =
+        &cluster.moves;
     if *spare_count > 0 || !drains.is_empty() {
-        let drain_count = drains.len();
         writeln!(
             output,
-            "Spares   {ready_spare_count} of {spare_count} ready, {drain_count} reserved for drains"
+            "Spares   {ready_spare_count} of {spare_count} ready, {reserved_spare_count} reserved for drains and new sets"
         )?;
     }
     writeln!(output, "Sets     {healthy_set_count} of {} healthy", cluster.sets.len())?;

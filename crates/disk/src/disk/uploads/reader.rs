@@ -17,13 +17,27 @@ use crate::disk::OpenDisk;
 use crate::files::ignore_error;
 use crate::format::{ShardFooter, UploadFile};
 use crate::io::{MIN_LARGE_READ_BYTES, Request, Transfer};
-use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
+use crate::{Disk, DiskError, DiskIo, DiskResult, File, FileSystem, IoClass, OpenMode};
 
 const MAX_READ_SIZE: u64 = 64 << 20;
 const VERIFICATION_READ_SIZE: u64 = 64 * STORED_BLOCK_SIZE as u64;
 /// A job reads this much at a time. The kernel would cut more into commands that a drive reorders, at
 /// the cost of seeks, and the drive's own read-ahead covers the check of one step.
 const VERIFICATION_STEP_SIZE: u64 = 16 * STORED_BLOCK_SIZE as u64;
+
+/// Must run in a job of `io` that has declared a read of `size`.
+pub(crate) fn read_range(
+    io: &DiskIo,
+    file: &dyn File,
+    offset: u64,
+    size: u64,
+) -> DiskResult<FileBytes> {
+    if size >= MIN_LARGE_READ_BYTES && io.may_seek() {
+        file.start_sequential_read(offset, size as usize);
+        io.allow_next_read();
+    }
+    Ok(file.read_for_sending(offset, size as usize)?)
+}
 
 impl Disk {
     /// Reads `range` of the appended byte stream. The caller verifies the block checksums.
@@ -39,11 +53,7 @@ impl Disk {
             let read = |kind: fn(PartInfo) -> UploadFile| -> DiskResult<_> {
                 let path = kind(part.clone()).get_path(upload);
                 let file = file_system.open_file(&path, OpenMode::Read)?;
-                if size >= MIN_LARGE_READ_BYTES && disk.0.io.may_seek() {
-                    file.start_sequential_read(range.start, size as usize);
-                    disk.0.io.allow_next_read();
-                }
-                Ok(file.read_for_sending(range.start, size as usize)?)
+                read_range(&disk.0.io, &*file, range.start, size)
             };
             read(UploadFile::Shard).or_else(|error| {
                 disk.record_read_error(upload, Some(&part), &error);
