@@ -92,6 +92,8 @@ impl SetState {
         // it alone would fail the newest upload even if all could finish, and ranking second attempts
         // by it would exhaust that client's retry quota.
         let seniority_weight = match (ticket.retry_count, self.is_overloaded) {
+            // Shortly before its deadline, a first attempt precedes those of older uploads.
+            (0, false) if wait_share < 0.8 => 0.8,
             (..STOCK_RETRY_COUNT, false) => 0.0,
             (STOCK_RETRY_COUNT.., false) => 0.5,
             (STOCK_RETRY_COUNT.., true) => 0.65,
@@ -99,6 +101,8 @@ impl SetState {
         };
         let seniority = self.compute_seniority(get_creation_order(request));
         let urgency = seniority_weight * seniority + (1.0 - seniority_weight) * wait_share;
+        let is_deferrable = ticket.retry_count == 0 && !self.is_overloaded && wait_share < 0.8;
+        let urgency = if is_deferrable { urgency * 0.8 } else { urgency };
         let urgency = Reverse((urgency * f64::from(MAX_URGENCY)) as u32);
         Rank { retry_count: Reverse(ticket.retry_count), urgency, ticket }
     }

@@ -92,6 +92,7 @@ pub struct SetObservations {
     members: [Observation; SET_SIZE],
     latencies: ReplyLatencies,
     used_at: Option<Instant>,
+    delay_polled_at: Option<Instant>,
 }
 
 impl SetObservations {
@@ -150,18 +151,11 @@ impl SetClient {
     pub fn predict_write_delay(&self, upload: Option<UploadId>, added_bytes: u64) -> Duration {
         // A PutObject has no upload yet, and any other stands in for it.
         let upload = upload.unwrap_or(UploadId { number: 0, nonce: 0 });
-        let mut load = self.get_load();
+        let load = self.get_load();
         let is_busy = |&member: &MemberIndex| load.estimates[member].delay > POLLED_DELAY;
-        self.refresh_reports((0..SET_SIZE).filter(is_busy).collect());
-        if added_bytes == 0 {
-            // One request tries as soon as there may be room. Otherwise the room would always go to
-            // the node whose part has just finished, because it hears of it first.
-            let observations = self.lock_observations();
-            for (estimate, observation) in load.estimates.iter_mut().zip(&observations.members) {
-                let age = observation.observed_at.map_or(Duration::ZERO, |time| time.elapsed());
-                estimate.delay = estimate.delay.saturating_sub(age.min(REFRESH_INTERVAL));
-            }
-        }
+        let healthy = !(load.health.slow | load.health.failed);
+        let busiest = healthy.iter().filter(is_busy).max_by_key(|&it| load.estimates[it].delay);
+        busiest.into_iter().for_each(|member| self.poll_write_delay(member));
         load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
     }
 
@@ -170,6 +164,27 @@ impl SetClient {
         let SetLoad { health, estimates, .. } = self.get_load();
         let healthy = (members - health.slow - health.failed).iter();
         healthy.map(|member| estimates[member].delay).max().unwrap_or_default()
+    }
+
+    /// Pings only `member`, the healthy one with the longest delay, and uses its new delay as the
+    /// upper bound for the other healthy members. Open corrects an underestimate.
+    fn poll_write_delay(&self, member: MemberIndex) {
+        let mut observations = self.lock_observations();
+        if observations.delay_polled_at.is_some_and(|time| time.elapsed() < REFRESH_INTERVAL) {
+            return;
+        }
+        observations.delay_polled_at = Some(Instant::now());
+        drop(observations);
+        let set = self.clone();
+        self.environment.spawn_task(async move {
+            let Ok(reply) = set.call_member(member, &Ping).await else { return };
+            for observation in &mut set.lock_observations().members {
+                if observation.condition == Condition::Healthy {
+                    let delay = &mut observation.writes.delay;
+                    *delay = reply.report.writes.delay.min(*delay);
+                }
+            }
+        });
     }
 
     /// Fails if too many members have recently failed for a write. It does no I/O.
