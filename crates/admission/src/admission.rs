@@ -1,37 +1,39 @@
 //! Connects the scheduler to tasks, timers and metrics.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_types::SetId;
+use futures::FutureExt;
+use futures::future::{BoxFuture, maybe_done};
 use metrics::{Gauge, counter, gauge, histogram};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::scheduler::{POLL_INTERVAL, Scheduler, Ticket};
-use crate::{AdmissionStatus, Limits, Refusal, Request};
+use crate::scheduler::{Entry, Scheduler, Ticket};
+use crate::ticker::Ticker;
+use crate::{AdmissionStatus, Limits, Refusal, Request, SetGrant, Waiter};
+
+/// How long a request that returns its permit waits before it asks its set again.
+const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
 
 /// The permits for request bodies of one node, and their queue. Clones share them.
 #[derive(Clone)]
 pub struct Admission {
     state: Arc<Mutex<State>>,
-    /// Held by the one waiting request that polls the sets' delays for all. It has the time of the
-    /// next poll, so that requests that leave in quick succession do not postpone it.
-    poller: Arc<tokio::sync::Mutex<Instant>>,
+    ticker: Arc<Ticker>,
     is_isolated: watch::Sender<bool>,
 }
-
-type DecisionReceiver = oneshot::Receiver<Result<Duration, Refusal>>;
 
 struct State {
     scheduler: Scheduler,
     /// Requests that the scheduler holds. The sender is present while the request waits.
-    requests: BTreeMap<Ticket, Option<oneshot::Sender<Result<Duration, Refusal>>>>,
+    requests: BTreeMap<Ticket, Option<oneshot::Sender<Result<(), Refusal>>>>,
     gauges: [Gauge; 4],
 }
 
@@ -39,8 +41,10 @@ struct State {
 pub struct Permit {
     admission: Admission,
     ticket: Ticket,
-    requested_at: Instant,
+    waiter: Waiter,
     delay_limit: Mutex<Duration>,
+    /// The [`SetGrant::guard`], until the disks count the body.
+    set_guard: Mutex<Option<Box<dyn Send + Sync>>>,
     has_sent_commit: AtomicBool,
 }
 
@@ -55,43 +59,37 @@ impl Admission {
         ];
         gauge!("barrow_admission_permits").set(limits.permits as f64);
         gauge!("barrow_admission_queue_limit").set(limits.queue_limit as f64);
-        let state = State { scheduler: Scheduler::new(limits), requests: BTreeMap::new(), gauges };
+        let scheduler = Scheduler::new(limits, Instant::now());
+        let state = State { scheduler, requests: BTreeMap::new(), gauges };
         Self {
             state: Arc::new(Mutex::new(state)),
-            poller: Arc::new(Instant::now().into()),
+            ticker: Arc::default(),
             is_isolated: watch::Sender::new(false),
         }
     }
 
-    /// Waits for a permit and for room on the request's set. Dropping the future withdraws the
-    /// request.
+    /// Waits for a grant of the request's set, and then for a permit. Dropping the future withdraws
+    /// the request.
     pub async fn acquire_permit(&self, request: Request) -> Result<Permit, Refusal> {
-        let (ticket, receiver) = {
-            let mut state = self.state.lock();
-            let ticket = state.scheduler.submit_request(request, Instant::now());
-            (ticket, state.subscribe_to_decision(ticket))
-        };
+        let (ticket, entry) = self.state.lock().scheduler.create_entry(request, Instant::now());
         // The guard exists before the grant, so that cancellation at any point releases the ticket.
         let permit = Permit {
             admission: self.clone(),
             ticket,
-            requested_at: Instant::now(),
+            waiter: entry.waiter,
             delay_limit: Mutex::default(),
+            set_guard: Mutex::default(),
             has_sent_commit: AtomicBool::new(false),
         };
-        permit.wait_for_decision(receiver).await
+        let set_grant = (entry.request.wait_for_set)(entry.waiter);
+        permit.wait_in_queue(entry, set_grant).await
     }
 
-    async fn poll_delays(&self) -> Infallible {
-        let mut next_poll = self.poller.lock().await;
-        loop {
-            sleep_until(*next_poll).await;
-            *next_poll = Instant::now() + POLL_INTERVAL;
-            self.change_scheduler(|scheduler| {
-                scheduler.grant_permits(Instant::now());
-                scheduler.evict_slow_bodies(Instant::now());
-            });
-        }
+    fn review_permits(&self) {
+        self.change_scheduler(|scheduler| {
+            scheduler.grant_permits(Instant::now());
+            scheduler.evict_slow_bodies(Instant::now());
+        });
     }
 
     fn change_scheduler(&self, change: impl FnOnce(&mut Scheduler)) {
@@ -138,22 +136,22 @@ impl Permit {
 
     /// Returns the time since the request first entered the queue.
     pub fn get_request_age(&self) -> Duration {
-        self.requested_at.elapsed()
+        (self.waiter.deadline - self.waiter.timeout).elapsed()
     }
 
     /// Returns when the request's wait times out.
     pub fn get_deadline(&self) -> Instant {
-        self.ticket.deadline
+        self.waiter.deadline
     }
 
     /// Returns whether the client has made an earlier attempt of this request.
     pub fn is_retry(&self) -> bool {
-        self.ticket.retry_count > 0
+        self.waiter.retry_count > 0
     }
 
-    /// Records that the disks count the body in their delay. Until then the node adds it itself.
+    /// Records that the disks count the body in their delay. Until then its set's queue adds it.
     pub fn record_announcement(&self) {
-        self.admission.state.lock().scheduler.record_announcement(self.ticket, Instant::now());
+        self.set_guard.lock().take();
     }
 
     /// Records that the request is about to send the message that makes it take effect.
@@ -175,51 +173,71 @@ impl Permit {
     /// Admits the next request before this one ends. The body must be stored and its buffers freed,
     /// and the request must not return to the queue.
     pub fn release_permit(&self) {
-        let mut state = self.admission.state.lock();
-        if state.requests.remove(&self.ticket).is_some() {
-            state.scheduler.remove_request(self.ticket, Instant::now());
-            state.publish_decisions();
-        }
+        self.remove_request();
     }
 
-    /// Gives up the permit of a request whose set turned out to have no room, and waits for another
-    /// until the request's original deadline.
+    /// Returns the request's entry, if it had a permit.
+    fn remove_request(&self) -> Option<Entry> {
+        self.set_guard.lock().take();
+        let mut state = self.admission.state.lock();
+        state.requests.remove(&self.ticket)?;
+        let entry = state.scheduler.remove_request(self.ticket, Instant::now());
+        state.publish_decisions();
+        entry
+    }
+
+    /// Gives up the permit of a request that its set has failed, and waits for another until the
+    /// request's original deadline.
     pub async fn return_to_queue(self) -> Result<Self, Refusal> {
         counter!("barrow_admission_requeued_total").increment(1);
-        let receiver = {
-            let mut state = self.admission.state.lock();
-            state.scheduler.requeue_request(self.ticket, Instant::now());
-            state.subscribe_to_decision(self.ticket)
-        };
-        self.wait_for_decision(receiver).await
+        let entry = self.remove_request().expect("the request has a permit");
+        let (wait_for_set, waiter) = (entry.request.wait_for_set.clone(), entry.waiter);
+        let set_grant = sleep(REQUEUE_BACKOFF).then(move |()| wait_for_set(waiter));
+        self.wait_in_queue(entry, set_grant.boxed()).await
     }
 
-    async fn wait_for_decision(mut self, mut receiver: DecisionReceiver) -> Result<Self, Refusal> {
-        let (arrival, ticket) = (Instant::now(), self.ticket);
+    async fn wait_in_queue(
+        mut self,
+        entry: Entry,
+        set_grant: BoxFuture<'static, SetGrant>,
+    ) -> Result<Self, Refusal> {
+        let (arrival, ticket, admission) = (Instant::now(), self.ticket, &self.admission);
+        let mut set_grant = pin!(maybe_done(set_grant));
+        // A request that its set grants at once needs no entry of the queue if a permit is free.
+        let is_ready = futures::poll!(&mut set_grant).is_ready();
+        let (sender, mut receiver) = oneshot::channel();
+        {
+            let mut state = admission.state.lock();
+            state.requests.insert(ticket, Some(sender));
+            state.scheduler.add_waiter(ticket, entry, is_ready, arrival);
+            state.publish_decisions();
+        }
+        let wait_for_permit = async {
+            if !is_ready {
+                set_grant.as_mut().await;
+                admission.change_scheduler(|it| it.record_set_grant(ticket, Instant::now()));
+            }
+            admission.ticker.run_ticks(|| admission.review_permits()).await
+        };
         let decision = tokio::select! {
             biased;
             decision = &mut receiver => decision.ok(),
-            () = sleep_until(ticket.deadline) => {
-                self.admission.change_scheduler(|it| it.expire_request(ticket, Instant::now()));
+            () = sleep_until(self.waiter.deadline) => {
+                admission.change_scheduler(|it| it.expire_request(ticket, Instant::now()));
                 receiver.try_recv().ok()
             }
-            never = self.admission.poll_delays() => match never {},
+            never = wait_for_permit => match never {},
         };
         histogram!("barrow_admission_wait_seconds").record(arrival.elapsed());
-        *self.delay_limit.get_mut() =
-            decision.expect("every request is decided by its deadline")?;
+        decision.expect("every request is decided by its deadline")?;
+        let grant = set_grant.as_mut().take_output().expect("only a ready request gets a permit");
+        (*self.delay_limit.get_mut(), *self.set_guard.get_mut()) =
+            (grant.delay_limit, Some(grant.guard));
         Ok(self)
     }
 }
 
 impl State {
-    fn subscribe_to_decision(&mut self, ticket: Ticket) -> DecisionReceiver {
-        let (sender, receiver) = oneshot::channel();
-        self.requests.insert(ticket, Some(sender));
-        self.publish_decisions();
-        receiver
-    }
-
     fn publish_decisions(&mut self) {
         for (ticket, decision) in self.scheduler.drain_decisions() {
             let sender = self.requests.get_mut(&ticket).and_then(Option::take);

@@ -1,29 +1,38 @@
 //! Decides which requests a node serves now, which wait and which it refuses.
 //!
 //! Stock S3 clients try a part three times and then abort the whole upload, so a refusal is
-//! expensive and a wait is cheap. [`Admission`] therefore puts a long queue in front of a fixed
-//! number of permits for request bodies. All of its decisions are made by a synchronous state
-//! machine, `Scheduler`. Every other class of request has a [`Pool`] of its own, so that
-//! it stays prompt while the queue of bodies is full. Downloads also need [`ReadCredits`].
+//! expensive and a wait is cheap. A body therefore waits in a long queue, for two things in turn:
+//!
+//! 1. The [`SetQueue`] of its set, which runs on one node for all gateways, decides when the disks
+//!    can take it.
+//! 2. The [`Admission`] of its gateway gives it one of a fixed number of permits.
+//!
+//! Every other class of request has a [`Pool`] of its own, so that it stays prompt while the queue of
+//! bodies is full. Downloads also need [`ReadCredits`].
 
 mod admission;
 mod counter;
+mod deadlines;
 mod origin;
 mod pool;
 mod read_credit;
-mod refusals;
 mod scheduler;
+mod set_queue;
+mod ticker;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_types::{PartNumber, SetId, UploadId};
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Permit};
+pub use deadlines::Waiter;
 pub use origin::{BodyOrigin, BodyProgress, BodySpeed};
 pub use pool::{Pool, PoolPermit, Requester, TransferablePermit};
 pub use read_credit::{Download, ReadCredits};
+pub use set_queue::{DelayPredictor, SetQueue, TARGET_DELAY};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -35,9 +44,16 @@ pub struct Limits {
     pub queue_timeout: Duration,
 }
 
-/// Returns the time for which a request's disks are busy with earlier bodies, if bodies of the
-/// given total size are about to start too. It runs under the queue's lock, so it must be quick.
-pub type DelayPredictor = Arc<dyn Fn(u64) -> Duration + Send + Sync>;
+/// The right of one body to start on its set.
+pub struct SetGrant {
+    /// The longest write delay at which the body may start.
+    pub delay_limit: Duration,
+    /// Is dropped once the disks count the body in their delay, or the body will not start.
+    pub guard: Box<dyn Send + Sync>,
+}
+
+/// Waits for a [`SetGrant`]. Dropping the future withdraws the body from its set's queue.
+pub type SetGate = Arc<dyn Fn(Waiter) -> BoxFuture<'static, SetGrant> + Send + Sync>;
 
 /// A request with a body.
 #[derive(Clone)]
@@ -52,17 +68,11 @@ pub struct Request {
     pub timeout: Option<Duration>,
     /// The length of the body, or zero if it is unknown.
     pub size: u64,
-    /// The nodes over which the clients spread their requests.
-    pub node_count: usize,
-    pub predict_delay: DelayPredictor,
+    pub wait_for_set: SetGate,
     pub origin: BodyOrigin,
 }
 
 impl Request {
-    fn can_be_resent(&self) -> bool {
-        self.part.is_some() || !self.origin.may_be_stream
-    }
-
     fn get_upload(&self) -> Option<UploadId> {
         self.part.map(|(upload, _)| upload)
     }

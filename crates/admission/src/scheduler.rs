@@ -1,104 +1,109 @@
-//! The admission policy as a synchronous state machine. The caller supplies the time.
+//! The permits of one node as a synchronous state machine. The caller supplies the time.
+//!
+//! A request is *ready* once its set has granted it. Of the ready requests, those that are about to
+//! miss a [deadline](crate::deadlines) go first. The others are queued fairly: each counts as having
+//! arrived later by the time for which its [sender](senders) has recently held permits.
 
 mod eviction;
-mod set_state;
+mod senders;
 mod shares;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use barrow_types::{SetId, UploadId};
+use barrow_types::{PartNumber, SetId, UploadId};
+use lru::LruCache;
 use tokio::time::Instant;
 
-use self::set_state::{MAX_URGENCY, Rank, SetState};
-use self::shares::{Bottleneck, PermitCounts, Share};
-use crate::refusals::RefusalHistory;
+use self::senders::{Sender, Senders};
+use self::shares::{Demand, PermitCounts};
+use crate::counter::Counter;
+use crate::deadlines::{DeadlinePlanner, PLAN_INTERVAL, Plan, Waiter};
 use crate::{AdmissionStatus, BodySpeed, Limits, Refusal, Request};
 
-/// The caller calls [`Scheduler::grant_permits`] this often while requests wait.
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Every request may start while its set's delay is below this.
-const BASE_DELAY_LIMIT: Duration = Duration::from_secs(4);
-/// Each of three attempts raises the limit by up to this. A higher rank has a higher limit, so it
-/// also precedes the requests on other nodes. The queue timeout plus the highest limit is below
-/// the 60 s for which stock clients wait.
-const DELAY_LIMIT_STEP: Duration = Duration::from_millis(1500);
-/// After this many retries of a part, a stock client aborts its upload.
-const STOCK_RETRY_COUNT: u32 = 2;
-/// How long a request that returns its permit gets no other.
-const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
-/// A sender counts as slow for this long after one of its bodies was, or until one is fast.
-const SLOW_SENDER_RETENTION: Duration = Duration::from_mins(2);
-/// Such a body ends within 16 s at the default minimum rate, so it never needs to be evicted.
-const MAX_SMALL_BODY_SIZE: u64 = 2 << 20;
+/// Such a body arrives within 1 s at the default minimum rate.
+const MAX_SMALL_BODY_SIZE: u64 = 128 << 10;
+/// Fair queueing adds this to the permit time of a sender whose next body is not small.
+const LARGE_BODY_PERMIT_TIME: Duration = Duration::from_secs(5);
+/// It subtracts the request's wait, divided by this.
+const WAIT_TIME_DIVISOR: u32 = 10;
+/// Sets have shares for this long after requests for two of them. A slow set would otherwise take each
+/// permit in the gap between a fast set's reply and that client's next request.
+const SET_SHARE_RETENTION: Duration = Duration::from_secs(10);
+const MAX_REFUSED_PARTS: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
-/// The delay depends on the upload, because that selects the slow disks that a quorum needs.
-type DelayCache = BTreeMap<(SetId, Option<UploadId>), Duration>;
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Sender {
-    Upload(UploadId),
-    Client(u64),
-}
-
-impl Sender {
-    fn from_request(request: &Request) -> Self {
-        request.get_upload().map_or(Self::Client(request.origin.client_id), Self::Upload)
-    }
-}
-
-/// Identifies a request until it is refused or removed.
+/// Identifies a request until it is refused or removed. An earlier request has a lower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket {
-    pub deadline: Instant,
-    sequence: u64,
-    pub retry_count: u32,
+pub(crate) struct Ticket(u64);
+
+pub(crate) type Decision = (Ticket, Result<(), Refusal>);
+
+pub(crate) struct Entry {
+    pub request: Request,
+    pub waiter: Waiter,
+    /// Once the request has a permit, when its sender was last charged for it.
+    charged_at: Instant,
 }
 
-impl Ticket {
-    /// Returns whether a stock client would send `request` again after an eviction.
-    fn can_be_retried(&self, request: &Request) -> bool {
-        self.retry_count < STOCK_RETRY_COUNT && request.can_be_resent()
-    }
-}
-
-/// A grant has the longest delay of the set at which the request may start.
-pub(crate) type Decision = (Ticket, Result<Duration, Refusal>);
-
-struct Entry {
-    request: Request,
-    eligible_from: Instant,
+/// The lowest rank gets the next permit.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Planned {
+        position: usize,
+    },
+    /// A refusal is imminent, and would cost retry tokens or the upload.
+    NearDeadline {
+        can_be_retried: bool,
+        deadline: Instant,
+    },
+    Fair {
+        start_time: Instant,
+    },
 }
 
 pub(crate) struct Scheduler {
     limits: Limits,
     status: AdmissionStatus,
     waiting: BTreeMap<Ticket, Entry>,
-    granted: BTreeMap<Ticket, Request>,
-    sets: BTreeMap<SetId, SetState>,
-    refusals: RefusalHistory,
-    /// When each slow sender stops counting as slow.
-    slow_senders: BTreeMap<Sender, Instant>,
+    /// The waiting requests that their sets have granted.
+    ready: BTreeSet<Ticket>,
+    granted: BTreeMap<Ticket, Entry>,
+    planner: DeadlinePlanner,
+    /// The position of each urgent request in the latest plan.
+    urgent: BTreeMap<Ticket, usize>,
+    planned_at: Instant,
+    senders: Senders,
+    latest_set: Option<SetId>,
+    sets_shared_until: Instant,
+    /// Recognizes the retries of clients that do not declare their attempt number.
+    refusal_counts: LruCache<(UploadId, PartNumber), u32>,
     is_isolated: bool,
-    next_sequence: u64,
+    next_ticket: u64,
     decisions: Vec<Decision>,
 }
 
 impl Scheduler {
-    pub(crate) fn new(limits: Limits) -> Self {
+    pub(crate) fn new(limits: Limits, now: Instant) -> Self {
         let Limits { permits, queue_limit, .. } = limits;
         Self {
             limits,
             status: AdmissionStatus { permits, queue_limit, ..AdmissionStatus::default() },
             waiting: BTreeMap::new(),
+            ready: BTreeSet::new(),
             granted: BTreeMap::new(),
-            sets: BTreeMap::new(),
-            refusals: RefusalHistory::default(),
-            slow_senders: BTreeMap::new(),
+            planner: DeadlinePlanner::new(now),
+            urgent: BTreeMap::new(),
+            planned_at: now,
+            senders: Senders::default(),
+            latest_set: None,
+            sets_shared_until: now,
+            refusal_counts: LruCache::sparse(MAX_REFUSED_PARTS),
             is_isolated: false,
-            next_sequence: 0,
+            next_ticket: 0,
             decisions: Vec::new(),
         }
     }
@@ -117,21 +122,54 @@ impl Scheduler {
         self.decisions.drain(..)
     }
 
-    /// Adds a request. The caller must call [`Self::expire_request`] at the ticket's deadline.
-    pub(crate) fn submit_request(&mut self, request: Request, now: Instant) -> Ticket {
+    /// Gives `request` its ticket and deadline, for [`Self::add_waiter`].
+    pub(crate) fn create_entry(&mut self, request: Request, now: Instant) -> (Ticket, Entry) {
         let timeout = request.timeout.unwrap_or(Duration::MAX).min(self.limits.queue_timeout);
-        let refusal_count = request.part.map_or(0, |part| self.refusals.take_count(part));
-        let retry_count = refusal_count.max(request.attempt.saturating_sub(1));
-        self.next_sequence += 1;
-        let ticket = Ticket { deadline: now + timeout, sequence: self.next_sequence, retry_count };
-        self.add_waiter(ticket, Entry { request, eligible_from: now }, now);
-        ticket
+        let refusal_count = request.part.and_then(|part| self.refusal_counts.pop(&part));
+        let waiter = Waiter {
+            upload: request.get_upload(),
+            size: request.size,
+            retry_count: refusal_count.unwrap_or(0).max(request.attempt.saturating_sub(1)),
+            can_be_resent: request.part.is_some() || !request.origin.may_be_stream,
+            deadline: now + timeout,
+            timeout,
+        };
+        self.next_ticket += 1;
+        (Ticket(self.next_ticket), Entry { request, waiter, charged_at: now })
     }
 
-    /// Releases the permit of `ticket`, and lets it wait again with its rank and deadline.
-    pub(crate) fn requeue_request(&mut self, ticket: Ticket, now: Instant) {
-        let request = self.release_permit(ticket, now).expect("the ticket has a permit");
-        self.add_waiter(ticket, Entry { request, eligible_from: now + REQUEUE_BACKOFF }, now);
+    /// Queues a request. The caller must call [`Self::expire_request`] at its deadline.
+    pub(crate) fn add_waiter(
+        &mut self,
+        ticket: Ticket,
+        entry: Entry,
+        is_ready: bool,
+        now: Instant,
+    ) {
+        let set = entry.request.set;
+        if self.latest_set.replace(set).is_some_and(|previous| previous != set) {
+            self.sets_shared_until = now + SET_SHARE_RETENTION;
+        }
+        self.waiting.insert(ticket, entry);
+        if is_ready {
+            self.record_set_grant(ticket, now);
+        } else if self.is_isolated {
+            self.grant_permits(now);
+        }
+        if self.waiting.len() > self.limits.queue_limit {
+            self.refuse_request(self.select_victim(), Refusal::QueueFull, now);
+        }
+        self.status.queue_depth_peak = self.status.queue_depth_peak.max(self.waiting.len());
+    }
+
+    /// Makes `ticket` ready, if it still waits.
+    pub(crate) fn record_set_grant(&mut self, ticket: Ticket, now: Instant) {
+        if !self.waiting.contains_key(&ticket) {
+            return;
+        }
+        self.planner.advance_time(now, !self.ready.is_empty());
+        self.ready.insert(ticket);
+        self.grant_permits(now);
     }
 
     /// Ends the wait of `ticket`, if it still waits.
@@ -139,21 +177,22 @@ impl Scheduler {
         self.refuse_request(ticket, Refusal::Timeout, now);
     }
 
-    /// Withdraws a waiting request, or releases the permit of a granted one.
-    pub(crate) fn remove_request(&mut self, ticket: Ticket, now: Instant) {
+    /// Withdraws a waiting request, or releases the permit of a granted one and returns its entry.
+    pub(crate) fn remove_request(&mut self, ticket: Ticket, now: Instant) -> Option<Entry> {
         self.take_waiter(ticket, now);
-        if self.release_permit(ticket, now).is_some() {
-            self.grant_permits(now);
+        let entry = self.granted.remove(&ticket)?;
+        let (sender, progress) =
+            (Sender::from_request(&entry.request), &entry.request.origin.progress);
+        self.senders.charge_sender(sender, now - entry.charged_at, progress.get_speed(), now);
+        if progress.is_evicted() && progress.get_speed() != BodySpeed::Fast {
+            self.record_failed_attempt(&entry);
         }
-    }
-
-    /// Records that the delay of its set now includes the body of `ticket`, which has a permit.
-    pub(crate) fn record_announcement(&mut self, ticket: Ticket, now: Instant) {
-        self.get_set(self.granted[&ticket].set, now).unannounced_bodies.remove(&ticket);
+        self.grant_permits(now);
+        Some(entry)
     }
 
     pub(crate) fn record_failed_set(&mut self, ticket: Ticket, set: SetId) {
-        let request = self.granted.get_mut(&ticket).expect("the ticket has a permit");
+        let request = &mut self.granted.get_mut(&ticket).expect("the ticket has a permit").request;
         if set != request.set {
             request.origin.source_set = Some(set);
         }
@@ -164,43 +203,28 @@ impl Scheduler {
         self.grant_permits(now);
     }
 
-    /// Gives the free permits to the first requests that their sets have room for.
+    /// Gives the free permits to the first ready requests that are within their shares.
     pub(crate) fn grant_permits(&mut self, now: Instant) {
         if self.is_isolated {
-            let first_attempts = self.waiting.keys().filter(|ticket| ticket.retry_count == 0);
-            for ticket in Vec::from_iter(first_attempts.copied()) {
+            let first_attempts = self.waiting.iter().filter(|(_, it)| it.waiter.retry_count == 0);
+            for ticket in Vec::from_iter(first_attempts.map(|(&ticket, _)| ticket)) {
                 self.refuse_request(ticket, Refusal::Isolated, now);
             }
             return;
         }
-        self.update_slow_senders(now);
-        self.sets.retain(|_, set| set.is_active(now));
-        self.sets.values_mut().for_each(|set| set.advance_time(now, self.limits));
-        if self.granted.len() == self.limits.permits {
+        if now >= self.planned_at + PLAN_INTERVAL {
+            self.charge_holders(now);
+            self.plan_urgent_requests(now);
+        }
+        if self.ready.is_empty() || self.granted.len() == self.limits.permits {
             return;
         }
-        let shares = self.granted.values().map(|request| self.get_share(request));
-        let mut counts = PermitCounts::new(self.limits.permits, shares);
-        let mut delays = DelayCache::new();
-        let has_only_slow_waiters = self.waiting.iter().all(|(&ticket, it)| {
-            self.get_share(&it.request).0 == Bottleneck::Client
-                || !self.is_within_own_shares(ticket)
-        });
-        for rank @ Rank { ticket, .. } in self.rank_waiters(now) {
-            let Entry { request, eligible_from } = &self.waiting[&ticket];
-            let share = self.get_share(request);
-            // After a fifth of its timeout, a slow client gets the permits that nobody else requests.
-            let may_exceed_share = has_only_slow_waiters
-                && (now - *eligible_from) * 4 >= ticket.deadline - now
-                && counts.can_exceed_share(ticket.can_be_retried(request));
-            if now >= *eligible_from
-                && (may_exceed_share || counts.has_room(share, ticket.retry_count, self.sets.len()))
-                && self.is_within_own_shares(ticket)
-                && self.is_within_delay_limit(rank, &mut delays)
-            {
-                self.grant_permit(ticket, compute_delay_limit(rank), now);
-                counts.add_count(share, 1);
-                delays.clear();
+        let mut counts = self.count_permits(now);
+        for ticket in self.order_ready_requests(now) {
+            let demand = self.describe_waiter(&self.waiting[&ticket], now);
+            if counts.has_available_permit(demand) {
+                self.grant_permit(ticket, now);
+                counts.add_holder(self.describe_holder(&self.granted[&ticket], now), 1);
             }
             if self.granted.len() == self.limits.permits {
                 return;
@@ -208,155 +232,143 @@ impl Scheduler {
         }
     }
 
-    fn is_within_own_shares(&self, ticket: Ticket) -> bool {
-        let request = &self.waiting[&ticket].request;
-        self.is_within_key_share(request) && self.is_within_unevictable_share(ticket, request)
+    /// Returns the number of requests that wait only because the node has no permit left.
+    pub(crate) fn count_permit_waiters(&self, now: Instant) -> usize {
+        if self.granted.len() < self.limits.permits {
+            return 0;
+        }
+        let counts = self.count_permits(now);
+        let demands = self.ready.iter().map(|it| self.describe_waiter(&self.waiting[it], now));
+        demands.filter(|&demand| counts.is_within_bottleneck_shares(demand)).count()
     }
 
-    /// The writers of a contended key leave three times as many permits free as they hold. Slow ones
-    /// wait for their clients and not for the key, so they have the share of slow clients instead.
-    fn is_within_key_share(&self, request: &Request) -> bool {
-        let key = request.origin.contended_key;
-        let holders =
-            self.granted.values().filter(|it| it.origin.progress.get_speed() < BodySpeed::Slow);
-        let holders = holders.filter(|it| it.origin.contended_key == key);
-        key.is_none() || 3 * holders.count() < (self.limits.permits - self.granted.len()).max(1)
+    fn charge_holders(&mut self, now: Instant) {
+        for holder in self.granted.values_mut() {
+            let duration = now - std::mem::replace(&mut holder.charged_at, now);
+            let speed = holder.request.origin.progress.get_speed();
+            self.senders.charge_sender(Sender::from_request(&holder.request), duration, speed, now);
+        }
     }
 
-    /// Streams and last attempts cannot be evicted above the minimum rate. So the last eighth of the
-    /// permits goes to a large one only if its sender has none in transfer.
-    fn is_within_unevictable_share(&self, ticket: Ticket, request: &Request) -> bool {
-        let is_unevictable = |ticket: &Ticket, request: &Request| {
-            request.size > MAX_SMALL_BODY_SIZE && !ticket.can_be_retried(request)
-        };
-        let mut holders = self.granted.iter().filter(|(ticket, it)| {
-            is_unevictable(ticket, it)
-                && matches!(it.origin.progress.get_speed(), BodySpeed::Unknown | BodySpeed::Slow)
-        });
-        !is_unevictable(&ticket, request)
-            || holders.clone().count() < self.limits.permits - self.limits.permits / 8
-            || holders.all(|(_, it)| Sender::from_request(it) != Sender::from_request(request))
+    /// Fair queueing spreads the permits over all uploads. If those cannot all be kept alive, it would
+    /// let all of them fail, so the plan then decides instead.
+    fn plan_urgent_requests(&mut self, now: Instant) {
+        let entries = self.ready.iter().map(|&ticket| (ticket, &self.waiting[&ticket]));
+        let entries = entries.filter(|(_, entry)| !self.is_below_minimum_rate(entry, now));
+        let mut waiters = Vec::from_iter(entries.map(|(ticket, entry)| (ticket, entry.waiter)));
+        waiters.sort_by_key(|(_, waiter)| waiter.get_creation_order());
+        self.planner.advance_time(now, !self.ready.is_empty());
+        let Plan { urgent, is_overloaded } =
+            self.planner.create_plan(&waiters, self.planner.get_seconds_per_byte(), now);
+        self.urgent = urgent.into_iter().zip(0..).filter(|_| is_overloaded).collect();
+        self.planned_at = now;
     }
 
-    fn grant_permit(&mut self, ticket: Ticket, delay_limit: Duration, now: Instant) {
-        let request = self.take_waiter(ticket, now).expect("the ticket waits");
-        self.get_set(request.set, now).record_grant(ticket, &request);
-        self.granted.insert(ticket, request);
-        self.status.permits_in_use_peak = self.status.permits_in_use_peak.max(self.granted.len());
-        self.status.granted_count += 1;
-        self.decisions.push((ticket, Ok(delay_limit)));
+    fn is_below_minimum_rate(&self, entry: &Entry, now: Instant) -> bool {
+        self.senders.get_speed(Sender::from_request(&entry.request), now) == BodySpeed::BelowMinimum
+    }
+
+    fn order_ready_requests(&self, now: Instant) -> Vec<Ticket> {
+        let mut tickets = Vec::from_iter(self.ready.iter().copied());
+        tickets.sort_by_cached_key(|ticket| self.compute_rank(*ticket, now));
+        tickets
     }
 
     fn compute_rank(&self, ticket: Ticket, now: Instant) -> Rank {
-        let (request, timeout) = (&self.waiting[&ticket].request, self.limits.queue_timeout);
-        let wait_share = 1.0 - (ticket.deadline - now).div_duration_f64(timeout.max(POLL_INTERVAL));
-        self.sets[&request.set].compute_rank(ticket, request, wait_share)
-    }
-
-    fn rank_waiters(&self, now: Instant) -> Vec<Rank> {
-        let mut ranks = Vec::from_iter(self.waiting.keys().map(|&it| self.compute_rank(it, now)));
-        ranks.sort();
-        ranks
-    }
-
-    /// Returns whether the set of a waiting request has room for it.
-    fn is_within_delay_limit(&self, rank: Rank, delays: &mut DelayCache) -> bool {
-        let request = &self.waiting[&rank.ticket].request;
-        let predict = || (request.predict_delay)(self.sets[&request.set].granted_bytes);
-        let delay = *delays.entry((request.set, request.get_upload())).or_insert_with(predict);
-        delay <= compute_delay_limit(rank)
-    }
-
-    /// Returns the requests that wait for a permit and not for their set, key or client, in their order.
-    fn list_permit_waiters(&self, now: Instant) -> impl Iterator<Item = Ticket> {
-        let (ranks, mut delays) = (self.rank_waiters(now).into_iter(), DelayCache::new());
-        let ranks = ranks.filter(|it| self.is_within_own_shares(it.ticket));
-        ranks.filter(move |&it| self.is_within_delay_limit(it, &mut delays)).map(|it| it.ticket)
-    }
-
-    /// Returns the number of requests that wait only because the node has no permit left.
-    pub(crate) fn count_permit_waiters(&self, now: Instant) -> usize {
-        let is_exhausted = self.granted.len() == self.limits.permits;
-        if is_exhausted { self.list_permit_waiters(now).count() } else { 0 }
-    }
-
-    fn get_share(&self, request: &Request) -> Share {
-        match request.origin.source_set {
-            Some(source_set) => (Bottleneck::SourceSet, source_set),
-            None if self.slow_senders.contains_key(&Sender::from_request(request)) => {
-                (Bottleneck::Client, request.set)
-            }
-            None => (Bottleneck::TargetSet, request.set),
+        let entry @ Entry { request, waiter, .. } = &self.waiting[&ticket];
+        if let Some(&position) = self.urgent.get(&ticket) {
+            return Rank::Planned { position };
+        }
+        if (waiter.retry_count > 0 || !waiter.can_be_resent)
+            && waiter.is_deadline_near(now)
+            && self.urgent.is_empty()
+            && !self.is_below_minimum_rate(entry, now)
+        {
+            return Rank::NearDeadline {
+                can_be_retried: waiter.can_be_retried(),
+                deadline: waiter.deadline,
+            };
+        }
+        let mut permit_time = self.senders.get_permit_time(Sender::from_request(request), now);
+        if request.size > MAX_SMALL_BODY_SIZE {
+            permit_time += LARGE_BODY_PERMIT_TIME;
+        }
+        Rank::Fair {
+            start_time: now + permit_time - waiter.estimate_total_wait(now) / WAIT_TIME_DIVISOR,
         }
     }
 
-    fn update_slow_senders(&mut self, now: Instant) {
-        self.slow_senders.retain(|_, expiry| now < *expiry);
-        let is_slow = |request: &&Request| request.origin.progress.get_speed() >= BodySpeed::Slow;
-        let senders = self.granted.values().filter(is_slow).map(Sender::from_request);
-        self.slow_senders.extend(senders.map(|sender| (sender, now + SLOW_SENDER_RETENTION)));
+    fn count_permits(&self, now: Instant) -> PermitCounts {
+        let holders = self.granted.values().map(|holder| self.describe_holder(holder, now));
+        PermitCounts::new(self.limits.permits, holders)
     }
 
-    fn add_waiter(&mut self, ticket: Ticket, entry: Entry, now: Instant) {
-        self.get_set(entry.request.set, now).record_arrival(&entry.request, now);
-        self.waiting.insert(ticket, entry);
-        self.grant_permits(now);
-        if self.waiting.len() > self.limits.queue_limit {
-            self.refuse_request(self.select_victim(now), Refusal::QueueFull, now);
+    fn describe_waiter(&self, Entry { request, waiter, .. }: &Entry, now: Instant) -> Demand {
+        let sender = Sender::from_request(request);
+        let speed = match (sender, self.senders.get_speed(sender, now)) {
+            // Programs of different speeds can share the id of a client.
+            (Sender::Client(_), BodySpeed::BelowMinimum) => BodySpeed::Slow,
+            (_, speed) => speed,
+        };
+        // A stream is as slow as the program that produces it, whatever its client has sent before.
+        let is_proven = speed == BodySpeed::Fast && waiter.can_be_resent;
+        Demand {
+            sender,
+            shared_set: (now < self.sets_shared_until).then_some(request.set),
+            speed,
+            may_be_slow: !is_proven && request.size > MAX_SMALL_BODY_SIZE,
+            can_be_retried: waiter.can_be_retried(),
         }
-        self.status.queue_depth_peak = self.status.queue_depth_peak.max(self.waiting.len());
     }
 
-    /// Selects the request that leaves an overfull queue: the last of the set with most requests.
-    fn select_victim(&self, now: Instant) -> Ticket {
-        let victim = self.waiting.iter().max_by_key(|&(&ticket, entry)| {
-            (self.sets[&entry.request.set].queue_depth, self.compute_rank(ticket, now))
+    fn describe_holder(&self, holder: &Entry, now: Instant) -> Demand {
+        let (demand, speed) =
+            (self.describe_waiter(holder, now), holder.request.origin.progress.get_speed());
+        let may_be_slow =
+            speed >= BodySpeed::Slow || speed != BodySpeed::Fast && demand.may_be_slow;
+        Demand { speed, may_be_slow, ..demand }
+    }
+
+    fn grant_permit(&mut self, ticket: Ticket, now: Instant) {
+        let entry = self.take_waiter(ticket, now).expect("the ticket waits");
+        self.planner.record_grant(&entry.waiter, !self.ready.is_empty());
+        self.granted.insert(ticket, Entry { charged_at: now, ..entry });
+        self.status.permits_in_use_peak = self.status.permits_in_use_peak.max(self.granted.len());
+        self.status.granted_count += 1;
+        self.decisions.push((ticket, Ok(())));
+    }
+
+    /// Selects the request that leaves an overfull queue. It is of the set with most requests, has
+    /// most attempts left, and then belongs to the newest upload.
+    fn select_victim(&self) -> Ticket {
+        let mut depths = Counter::default();
+        self.waiting.values().for_each(|entry| depths.add_count(entry.request.set, 1));
+        let victim = self.waiting.iter().max_by_key(|(_, Entry { request, waiter, .. })| {
+            (
+                depths.get_count(request.set),
+                Reverse(waiter.retry_count),
+                waiter.get_creation_order(),
+            )
         });
         *victim.expect("an overfull queue has a waiter").0
     }
 
     fn refuse_request(&mut self, ticket: Ticket, refusal: Refusal, now: Instant) {
-        let Some(request) = self.take_waiter(ticket, now) else { return };
-        self.record_failed_attempt(ticket, &request);
+        let Some(entry) = self.take_waiter(ticket, now) else { return };
+        self.record_failed_attempt(&entry);
         self.status.refused_count += 1;
         self.decisions.push((ticket, Err(refusal)));
     }
 
-    fn record_failed_attempt(&mut self, ticket: Ticket, request: &Request) {
+    fn record_failed_attempt(&mut self, Entry { request, waiter, .. }: &Entry) {
         if let Some(part) = request.part {
-            self.refusals.set_count(part, ticket.retry_count.saturating_add(1));
+            self.refusal_counts.put(part, waiter.retry_count.saturating_add(1));
         }
     }
 
-    fn take_waiter(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
-        let request = self.waiting.remove(&ticket)?.request;
-        self.get_set(request.set, now).record_departure(&request);
-        Some(request)
+    fn take_waiter(&mut self, ticket: Ticket, now: Instant) -> Option<Entry> {
+        self.planner.advance_time(now, !self.ready.is_empty());
+        self.ready.remove(&ticket);
+        self.waiting.remove(&ticket)
     }
-
-    fn release_permit(&mut self, ticket: Ticket, now: Instant) -> Option<Request> {
-        self.update_slow_senders(now);
-        let request = self.granted.remove(&ticket)?;
-        if request.origin.progress.get_speed() == BodySpeed::Fast {
-            self.slow_senders.remove(&Sender::from_request(&request));
-        } else if request.origin.progress.is_evicted() {
-            self.record_failed_attempt(ticket, &request);
-        }
-        let set = self.get_set(request.set, now);
-        set.permits_in_use -= 1;
-        set.unannounced_bodies.remove(&ticket);
-        Some(request)
-    }
-
-    /// Returns the state of a set that is active at `now`.
-    fn get_set(&mut self, id: SetId, now: Instant) -> &mut SetState {
-        let set = self.sets.entry(id).or_insert_with(|| SetState::new(now));
-        set.last_active = now;
-        set
-    }
-}
-
-fn compute_delay_limit(rank: Rank) -> Duration {
-    let retry_count = rank.ticket.retry_count.min(STOCK_RETRY_COUNT);
-    BASE_DELAY_LIMIT + DELAY_LIMIT_STEP * (retry_count * MAX_URGENCY + rank.urgency.0) / MAX_URGENCY
 }

@@ -4,12 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{Admission, Limits, Pool, Refusal, Request, Requester};
+use barrow_admission::{Admission, Limits, Pool, Refusal, Request, Requester, SetGrant};
 use barrow_types::{SetId, UploadId};
 use fastrand::Rng;
+use futures::FutureExt;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 fn generate_duration(rng: &mut Rng, maximum_ms: u64) -> Duration {
     Duration::from_millis(rng.u64(..=maximum_ms))
@@ -24,12 +25,14 @@ async fn run_request(
 ) -> Option<Result<(), Refusal>> {
     sleep(generate_duration(&mut rng, 3000)).await;
     let upload = UploadId { number: 1, nonce: rng.u64(..6) };
-    let room_from = Instant::now() + generate_duration(&mut rng, 300);
+    let grant_time = Instant::now() + generate_duration(&mut rng, 300);
     let request = Request {
-        size: rng.u64(..1000),
-        node_count: 1,
+        size: rng.u64(..1 << 20),
         origin: Default::default(),
-        predict_delay: Arc::new(move |_| (room_from - Instant::now()) * 1000),
+        wait_for_set: Arc::new(move |_| {
+            let grant = SetGrant { delay_limit: Duration::MAX, guard: Box::new(()) };
+            sleep_until(grant_time).map(|()| grant).boxed()
+        }),
         set: SetId(upload.nonce as u32 % 3),
         part: (rng.u8(..8) > 0).then(|| (upload, rng.u16(1..8))),
         attempt: if rng.bool() { 1 } else { rng.u32(..4) },

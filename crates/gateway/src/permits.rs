@@ -1,10 +1,10 @@
 //! The permit protocol, through which every part, object and copy is written.
 //!
-//! 1. **Queue.** The request waits until the node has a permit, and predicts a short delay of the set.
+//! 1. **Queue.** The request waits until the queue of its set grants it, and then for a permit.
 //! 2. **Confirm.** It opens its shard streams. Each disk counts the shard and reports its real delay,
-//!    which includes the bodies that other nodes have just admitted.
-//! 3. **Announce.** If that is within the permit's limit, the node stops adding the body to its own
-//!    predictions, and reads it.
+//!    which includes the bodies that the queue does not know of.
+//! 3. **Announce.** If that is within the grant's limit, the node reports it to the queue, and reads
+//!    the body.
 //! 4. **Return.** Otherwise, and after any other transient failure with the body unread, the request
 //!    returns to the queue with its rank and deadline.
 //!
@@ -16,15 +16,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_admission::{Admission, BodyOrigin, Permit, Refusal};
+use barrow_admission::{Admission, BodyOrigin, Permit, Refusal, SetGate, SetGrant, TARGET_DELAY};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient, WriteKind};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, PartNumber, RegisterId, UploadId, mark_rare_branch,
 };
+use futures::FutureExt;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
+use crate::put::MAX_INLINE_SIZE;
 use crate::state::Gateway;
 
 /// A permit leaves at least this long to start the body. A long queue grants most of its permits
@@ -112,15 +114,13 @@ impl Gateway {
         BodyRequest { admission, attempt, deadline, source }: BodyRequest<'_>,
         mut write: W,
     ) -> Result<W::Output, WriteError> {
-        let (upload, predictor) = (part.map(|(upload, _)| upload), set.clone());
         let request = barrow_admission::Request {
             set: set.id,
             part,
             attempt,
             timeout: deadline.map(|deadline| deadline - Instant::now()),
             size: source.get_declared_length(),
-            node_count: self.cluster.count_present_nodes(),
-            predict_delay: Arc::new(move |bytes| predictor.predict_write_delay(upload, bytes)),
+            wait_for_set: create_set_gate(set.clone()),
             origin: BodyOrigin { contended_key: write.find_contended_key(), ..source.get_origin() },
         };
         let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
@@ -155,6 +155,21 @@ impl Gateway {
             decision = permit.return_to_queue().await;
         }
     }
+}
+
+/// An inline object writes no shard, so it needs only a write quorum.
+fn create_set_gate(set: SetClient) -> SetGate {
+    Arc::new(move |waiter| {
+        let set = set.clone();
+        async move {
+            if waiter.upload.is_some() || waiter.size > MAX_INLINE_SIZE {
+                return set.wait_for_grant(waiter).await;
+            }
+            set.wait_for_known_quorum().await;
+            SetGrant { delay_limit: TARGET_DELAY, guard: Box::new(()) }
+        }
+        .boxed()
+    })
 }
 
 async fn run_write<W: BodyWrite>(

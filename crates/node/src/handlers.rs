@@ -6,9 +6,9 @@ use std::time::Duration;
 use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
-    ChangeFaults, ControlScrub, DiskScanRequest, FormatDisk, GatewayLoad, GetConfigSummary,
-    GetGatewayLoad, IsPutRunning, ListQuotaReports, PredictHintDelivery, ReportQuotaUsage,
-    ScanIndexes, SetFaultErrno, StartRepair,
+    AwaitGrant, ChangeFaults, ControlScrub, DiskScanRequest, FinishGrant, FormatDisk, GatewayLoad,
+    GetConfigSummary, GetGatewayLoad, IsPutRunning, ListQuotaReports, PredictHintDelivery,
+    QueueOutcome, ReportQuotaUsage, ScanIndexes, SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::encoding::encode_value;
@@ -26,6 +26,21 @@ impl NodeHandler<GetConfigSummary> for Node {
 impl NodeHandler<GetGatewayLoad> for Node {
     async fn handle_call(self: &Arc<Self>, _: GetGatewayLoad) -> GatewayLoad {
         *self.gateway.load.lock()
+    }
+}
+
+impl NodeHandler<AwaitGrant> for Node {
+    async fn handle_call(self: &Arc<Self>, call: AwaitGrant) -> QueueOutcome {
+        match self.cluster.find_set(call.set) {
+            Some(set) => set.serve_queued_body(call).await,
+            None => QueueOutcome::UnknownSet,
+        }
+    }
+}
+
+impl NodeHandler<FinishGrant> for Node {
+    async fn handle_call(self: &Arc<Self>, call: FinishGrant) {
+        self.cluster.find_set(call.set).inspect(|set| set.finish_queued_body(call));
     }
 }
 

@@ -116,6 +116,9 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, AwaitHints>();
     router.add_node_call::<PredictHintDelivery>();
 
+    router.add_node_call::<AwaitGrant>();
+    router.add_node_call::<FinishGrant>();
+
     router.add_disk_call::<Replica, CancelShard>();
     router.add_stream_call::<Replica, WriteShard>();
     router.add_disk_call::<Replica, StoreRecord>();

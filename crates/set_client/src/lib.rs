@@ -10,6 +10,7 @@
 //! | `register` | Linearizable reads and changes of a register |
 //! | `versions` | The registers of noncurrent versions |
 //! | `expiries` | Cancels the expiries of a removed lifecycle rule |
+//! | `queue` | When a body may start, in one order for all gateways |
 //! | `write` | One attempt to write a part, and the resolution of all attempts |
 //! | `hints` | The shards that a member has missed, until they are delivered |
 //! | `read` | Byte ranges from any 8 members |
@@ -27,8 +28,10 @@ mod error;
 mod expiries;
 mod health;
 mod hints;
+mod liveness;
 mod nodes;
 mod peer_clocks;
+mod queue;
 mod read;
 mod rebuild;
 mod register;

@@ -13,11 +13,13 @@ use barrow_types::encoding::decode_value;
 use bytes::Bytes;
 
 use crate::error::CallError;
+use crate::liveness::Liveness;
 
 #[derive(Clone)]
 pub struct NodeClient {
     pub local_node: NodeId,
     pub transport: Arc<dyn Transport>,
+    pub liveness: Arc<Liveness>,
 }
 
 impl NodeClient {
@@ -36,8 +38,10 @@ impl NodeClient {
         timeout: Duration,
     ) -> impl Future<Output = Result<T, CallError>> + Send + use<T> {
         let reply = tokio::time::timeout(timeout, self.transport.call(node, request));
+        let liveness = self.liveness.clone();
         async move {
             let bytes = reply.await.map_err(|_| CallError::Timeout)??;
+            liveness.record_reply(node);
             Ok(decode_value::<Response<T>>("reply", &bytes)??)
         }
     }

@@ -1,77 +1,109 @@
-//! Keeps a slow set, slow clients and the sources of copies from collecting all permits.
+//! The permits that requests must leave free.
+//!
+//! Fair queueing decides who gets a permit that has become free. That does not help a request that
+//! arrives after others have taken all permits for minutes. So whatever may be slow has a share.
 
 use barrow_types::SetId;
 
-use super::STOCK_RETRY_COUNT;
+use super::senders::Sender;
+use crate::BodySpeed;
 use crate::counter::Counter;
 
-/// What determines how long a request keeps its permit.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Bottleneck {
-    TargetSet,
-    SourceSet,
-    Client,
+/// What the shares need to know of a request.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub sender: Sender,
+    /// The request's set, if the node also has requests for another.
+    pub shared_set: Option<SetId>,
+    /// That of the body once it has a permit, and before that of its sender.
+    pub speed: BodySpeed,
+    /// Whether the body may take long to arrive: it is not small, and its sender has not proved fast.
+    pub may_be_slow: bool,
+    pub can_be_retried: bool,
 }
 
-/// The share that a permit counts for. The set is the source of a copy, and otherwise the target.
-pub(super) type Share = (Bottleneck, SetId);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Share {
+    TargetSet(SetId),
+    Sender(Sender),
+    /// The bodies of one sender that are still arriving, and may be slow.
+    PossiblySlowOf(Sender),
+    PossiblySlow,
+    /// Those of the possibly slow bodies that an eviction would fail for good.
+    Unevictable,
+    Slow,
+}
 
 pub(super) struct PermitCounts {
     permit_count: usize,
-    pub free_count: usize,
-    by_bottleneck: Counter<Bottleneck>,
-    by_share: Counter<Share>,
+    free_count: usize,
+    counts: Counter<Share>,
 }
 
 impl PermitCounts {
-    pub fn new(permit_count: usize, held: impl Iterator<Item = Share>) -> Self {
-        let (by_bottleneck, by_share) = Default::default();
-        let mut counts = Self { permit_count, free_count: permit_count, by_bottleneck, by_share };
-        held.for_each(|share| counts.add_count(share, 1));
+    pub fn new(permit_count: usize, holders: impl Iterator<Item = Demand>) -> Self {
+        let mut counts =
+            Self { permit_count, free_count: permit_count, counts: Counter::default() };
+        holders.for_each(|holder| counts.add_holder(holder, 1));
         counts
     }
 
-    pub fn add_count(&mut self, share: Share, change: isize) {
+    pub fn add_holder(&mut self, holder: Demand, change: isize) {
         self.free_count = self.free_count.strict_add_signed(-change);
-        self.by_bottleneck.add_count(share.0, change);
-        self.by_share.add_count(share, change);
+        let mut add_count = |share| self.counts.add_count(share, change);
+        // A slow body waits for its client, and not for its set or key.
+        if holder.speed >= BodySpeed::Slow {
+            add_count(Share::Slow);
+        } else {
+            add_count(Share::Sender(holder.sender));
+            holder.shared_set.into_iter().for_each(|set| add_count(Share::TargetSet(set)));
+        }
+        if holder.may_be_slow {
+            add_count(Share::PossiblySlow);
+            add_count(Share::PossiblySlowOf(holder.sender));
+            if !holder.can_be_retried {
+                add_count(Share::Unevictable);
+            }
+        }
     }
 
-    /// Returns the permits that neither slow clients nor copies hold.
-    fn count_ordinary_permits(&self) -> usize {
-        self.by_bottleneck.get_count(Bottleneck::TargetSet) + self.free_count
+    pub fn has_available_permit(&self, demand: Demand) -> bool {
+        self.free_count > 0
+            && self.is_within_bottleneck_shares(demand)
+            && (!demand.may_be_slow || self.is_within_slow_shares(demand))
     }
 
-    /// Returns whether slow clients and copies hold over three quarters of the permits.
-    pub fn is_share_exceeded(&self) -> bool {
-        self.count_ordinary_permits() < self.permit_count / 4
+    /// A set gets half of the permits, as a target and as a source, and a contended key a quarter.
+    pub fn is_within_bottleneck_shares(&self, demand: Demand) -> bool {
+        let is_below =
+            |share, divisor| self.counts.get_count(share) < self.permit_count.div_ceil(divisor);
+        demand.shared_set.is_none_or(|set| is_below(Share::TargetSet(set), 2))
+            && match demand.sender {
+                Sender::CopySource(_) => is_below(Share::Sender(demand.sender), 2),
+                Sender::ContendedKey(_) => is_below(Share::Sender(demand.sender), 4),
+                Sender::Upload(_) | Sender::Client(_) => true,
+            }
     }
 
-    /// Returns whether a slow client may have a permit beyond its share. It leaves one to other
-    /// clients, or an eighth if they cannot evict its body.
-    pub fn can_exceed_share(&self, is_evictable: bool) -> bool {
-        let reserved_count = if is_evictable { 1 } else { self.permit_count.div_ceil(8) };
-        self.free_count > reserved_count
+    /// Beyond the share of possibly slow bodies, a sender gets one permit to prove its speed or to
+    /// save its upload. The last sixteenth goes only to bodies that can be evicted.
+    fn is_within_slow_shares(&self, demand: Demand) -> bool {
+        let deserves_trial = demand.speed < BodySpeed::Slow
+            || demand.speed == BodySpeed::Slow && !demand.can_be_retried;
+        let has_body = self.counts.get_count(Share::PossiblySlowOf(demand.sender)) > 0;
+        let unevictable_limit = self.permit_count - self.permit_count / 16;
+        (self.counts.get_count(Share::PossiblySlow) < self.get_slow_limit()
+            || deserves_trial && !has_body)
+            && (demand.can_be_retried
+                || self.counts.get_count(Share::Unevictable) < unevictable_limit)
     }
 
-    /// Each of `set_count` sets may always have an equal share, and each source of copies an eighth.
-    /// Either may have more while it leaves as many free as it holds.
-    ///
-    /// Slow clients may always have a quarter, or half for last attempts, and so may copies. Beyond
-    /// that, both together leave a third as many free as they hold.
-    pub fn has_room(&self, share: Share, retry_count: u32, set_count: usize) -> bool {
-        let Self { permit_count, free_count, .. } = *self;
-        let (bottleneck, held_count) = (share.0, self.by_share.get_count(share));
-        let guaranteed_count = match bottleneck {
-            Bottleneck::TargetSet => self.count_ordinary_permits().div_ceil(set_count),
-            Bottleneck::SourceSet => permit_count.div_ceil(8),
-            Bottleneck::Client => permit_count.div_ceil(set_count),
-        };
-        let divisor = if retry_count < STOCK_RETRY_COUNT { 4 } else { 2 };
-        free_count > 0
-            && held_count < guaranteed_count.max(free_count)
-            && (bottleneck == Bottleneck::TargetSet
-                || self.by_bottleneck.get_count(bottleneck) * divisor < permit_count
-                || permit_count - self.count_ordinary_permits() < 3 * (free_count - 1))
+    /// Returns whether bodies that have turned out to be slow hold more than their share.
+    pub fn is_slow_share_exceeded(&self) -> bool {
+        self.counts.get_count(Share::Slow) > self.get_slow_limit()
+    }
+
+    fn get_slow_limit(&self) -> usize {
+        self.permit_count - self.permit_count / 4
     }
 }

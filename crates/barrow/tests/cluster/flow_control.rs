@@ -120,6 +120,34 @@ async fn slow_quorum_disk_limits_the_bodies_in_flight() -> Result<()> {
 }
 
 #[tokio::test]
+async fn parts_in_the_queue_of_a_set_need_one_attempt_although_its_hosts_fail() -> Result<()> {
+    let builder = configure_cluster().with_setting("admission.permits", "128");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    // The set needs 12 s for all parts, and only its queue makes them wait.
+    cluster.set_fault("all", "--bandwidth 100kB").await?;
+    client.put_object(BUCKET, "measures-the-rate", Content::new(1, MIB)).await?;
+    let content = Content::new(1, 96 * PART_SIZE);
+    let client = cluster.create_node_client(5).with_options(|options| options.max_attempts = 1)?;
+    let fail_hosts = async {
+        wait_until("parts wait for their set", || async {
+            let metrics = cluster.get_node_metrics(5).await?;
+            Ok(metrics.sum_values("barrow_admission_queue_depth") >= 16.0)
+        })
+        .await?;
+        cluster.kill_node(0).await?;
+        cluster.pause_node(1);
+        Ok(())
+    };
+    let upload_parts =
+        async { anyhow::Ok(client.upload_parts(&upload, content, PART_SIZE, 96).await?) };
+    let (parts, ()) = tokio::try_join!(upload_parts, fail_hosts)?;
+    cluster.kill_node(1).await?;
+    client.complete_upload(&upload, &parts).await?;
+    Ok(client.verify_object(BUCKET, "master", content).await?)
+}
+
+#[tokio::test]
 async fn retry_replaces_a_lost_stream_by_a_disk_that_starts_after_the_other_commits() -> Result<()>
 {
     let (cluster, _) = start_cluster().await?;

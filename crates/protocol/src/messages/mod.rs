@@ -2,6 +2,7 @@
 //! method and its reply. `routes.rs` in the `node` crate assigns each to its handler.
 
 mod administration;
+mod admission;
 mod catch_up;
 mod checks;
 mod completion;
@@ -23,6 +24,7 @@ mod upgrade;
 mod write;
 
 pub use administration::*;
+pub use admission::*;
 pub use catch_up::*;
 pub use checks::*;
 pub use completion::*;

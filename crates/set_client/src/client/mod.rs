@@ -30,6 +30,7 @@ use self::observations::SetObservations;
 use crate::clock::ClockState;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
+use crate::queue::QueueState;
 use crate::register::read_batches::ReadBatches;
 use crate::resources::Resources;
 
@@ -50,7 +51,8 @@ pub struct SetState {
     pub ample_space_until: Mutex<Option<Instant>>,
     pub(crate) clock: Mutex<ClockState>,
     pub(crate) read_batches: ReadBatches,
-    nodes: NodeClient,
+    pub(crate) queue: QueueState,
+    pub(crate) nodes: NodeClient,
     observations: Mutex<SetObservations>,
 }
 
@@ -103,6 +105,7 @@ impl SetClient {
             ample_space_until: Mutex::default(),
             clock: Mutex::default(),
             read_batches: ReadBatches::default(),
+            queue: QueueState::default(),
             nodes,
             observations,
         }))

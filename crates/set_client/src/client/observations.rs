@@ -7,12 +7,11 @@ use std::future::ready;
 use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskLoad, DiskReport, DiskState, WriteEstimate};
-use barrow_erasure::DATA_SHARD_COUNT;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::Rejection;
 use barrow_protocol::messages::Ping;
 use barrow_rpc::RpcError;
-use barrow_types::{MemberIndex, MemberSet, SET_SIZE, UploadId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, SET_SIZE, WRITE_QUORUM};
 use futures::StreamExt;
 use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep};
@@ -24,8 +23,6 @@ use crate::health::latencies::ReplyLatencies;
 use crate::health::selection::SetLoad;
 use crate::health::{SetHealth, compute_median};
 
-/// Requests may wait for a set whose delay is above this, so its members are polled.
-const POLLED_DELAY: Duration = Duration::from_secs(4);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
@@ -92,7 +89,6 @@ pub struct SetObservations {
     members: [Observation; SET_SIZE],
     latencies: ReplyLatencies,
     used_at: Option<Instant>,
-    delay_polled_at: Option<Instant>,
 }
 
 impl SetObservations {
@@ -146,19 +142,6 @@ impl SetClient {
         load
     }
 
-    /// Returns how long a part of `upload` would wait for its disks, if `added_bytes` of other
-    /// parts started first. Without a write quorum it is [`Duration::MAX`].
-    pub fn predict_write_delay(&self, upload: Option<UploadId>, added_bytes: u64) -> Duration {
-        // A PutObject has no upload yet, and any other stands in for it.
-        let upload = upload.unwrap_or(UploadId { number: 0, nonce: 0 });
-        let load = self.get_load();
-        let is_busy = |&member: &MemberIndex| load.estimates[member].delay > POLLED_DELAY;
-        let healthy = !(load.health.slow | load.health.failed);
-        let busiest = healthy.iter().filter(is_busy).max_by_key(|&it| load.estimates[it].delay);
-        busiest.into_iter().for_each(|member| self.poll_write_delay(member));
-        load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
-    }
-
     /// Returns the longest write delay of those of `members` that are neither slow nor failed.
     pub fn predict_healthy_delay(&self, members: MemberSet) -> Duration {
         let SetLoad { health, estimates, .. } = self.get_load();
@@ -166,25 +149,20 @@ impl SetClient {
         healthy.map(|member| estimates[member].delay).max().unwrap_or_default()
     }
 
-    /// Pings only `member`, the healthy one with the longest delay, and uses its new delay as the
-    /// upper bound for the other healthy members. Open corrects an underestimate.
-    fn poll_write_delay(&self, member: MemberIndex) {
-        let mut observations = self.lock_observations();
-        if observations.delay_polled_at.is_some_and(|time| time.elapsed() < REFRESH_INTERVAL) {
-            return;
-        }
-        observations.delay_polled_at = Some(Instant::now());
-        drop(observations);
-        let set = self.clone();
-        self.environment.spawn_task(async move {
-            let Ok(reply) = set.call_member(member, &Ping).await else { return };
-            for observation in &mut set.lock_observations().members {
-                if observation.condition == Condition::Healthy {
-                    let delay = &mut observation.writes.delay;
-                    *delay = reply.report.writes.delay.min(*delay);
-                }
-            }
-        });
+    /// Like [`Self::get_load`], but `None` unless a write quorum has answered since `start`. A healthy
+    /// member that has not gets the median estimate of those.
+    pub(crate) fn find_load_since(&self, start: Instant) -> Option<SetLoad> {
+        let mut load = self.get_load();
+        let observed_times = self.lock_observations().members.map(|member| member.observed_at);
+        let has_answered = |&member: &MemberIndex| observed_times[member] >= Some(start);
+        let answered: MemberSet = (!load.health.failed).iter().filter(has_answered).collect();
+        let estimates = answered.iter().map(|member| load.estimates[member]);
+        let median = WriteEstimate {
+            delay: compute_median(estimates.clone().map(|estimate| estimate.delay))?,
+            bytes_per_second: compute_median(estimates.map(|estimate| estimate.bytes_per_second))?,
+        };
+        (!answered - load.health.slow).iter().for_each(|member| load.estimates[member] = median);
+        (answered.len() >= WRITE_QUORUM).then_some(load)
     }
 
     /// Fails if too many members have recently failed for a write. It does no I/O.

@@ -72,8 +72,8 @@ impl Cluster {
     pub fn new(options: ClusterOptions) -> Self {
         let ClusterOptions { node, map, config, environment, transport } = options;
         let versions = transport.get_versions();
-        let (nodes, resources) =
-            (NodeClient { local_node: node, transport }, Arc::new(Resources::new(&config)));
+        let nodes = NodeClient { local_node: node, transport, liveness: Arc::default() };
+        let resources = Arc::new(Resources::new(&config));
         let config = Arc::new(config);
         let membership = Arc::<Membership>::default();
         let create_client = |id| {

@@ -30,6 +30,7 @@ mod recovery;
 mod repair_order;
 mod request_order;
 mod resets;
+mod set_queue;
 mod status;
 mod timeouts;
 mod undecodable_parts;

@@ -20,6 +20,11 @@ async fn client_above_the_minimum_rate_keeps_only_its_share_of_the_permits() -> 
     let (cluster, _) = start_small_cluster(&settings).await?;
     let client = cluster.create_node_client(0).with_options(|it| it.max_attempts = 1)?;
     let upload = client.create_upload(BUCKET, "master").await?;
+    // A client gets every permit only after a fast body.
+    let mut fast_put = start_put(&cluster, 1).await?;
+    fast_put.expect_response(CONTINUE).await?;
+    fast_put.send_bytes(b"a").await?;
+    fast_put.expect_response("200 OK").await?;
     let mut connections = try_join_all((0..4).map(|_| start_put(&cluster, 1 << 20))).await?;
     try_join_all(connections.iter_mut().map(|it| it.expect_response(CONTINUE))).await?;
     let send_slowly = async {

@@ -1,0 +1,178 @@
+//! The decisions of a set's queue as a synchronous state machine. The caller supplies the time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{DelayPredictor, TARGET_DELAY};
+use crate::deadlines::{DeadlinePlanner, PLAN_INTERVAL, Waiter};
+
+/// A body whose deadline is near starts at up to this write delay, as do those ahead of it. With a queue
+/// timeout, that is below the 60 s for which stock clients wait.
+const NEAR_DEADLINE_DELAY: Duration = Duration::from_millis(7500);
+/// The disks refuse a granted body only above this delay, which takes a second queue or a new fault.
+const MAX_CONFIRMED_DELAY: Duration = Duration::from_millis(8500);
+/// With small parts, the target is the time for this many. The disks serve their queues in order, so
+/// more would spread the set's rate over so many uploads that few of them finish.
+const MAX_STARTED_BODY_COUNT: u64 = 128;
+const MIN_TARGET_DELAY: Duration = Duration::from_secs(1);
+/// The oldest uploads that have this many parts waiting or at the disks share the set equally, as all do
+/// at an ordinary peak. Newer ones get what those leave, and what their deadlines require.
+const EQUAL_SHARE_PART_COUNT: u64 = 256;
+/// Without a grant or a report for this long, one body goes to measure the delay again.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Uploads differ in their delay only if they wait for different slow disks, so few are tried.
+const MAX_SKIPPED_BODY_COUNT: usize = 32;
+/// The weight of the newest body in the moving average of sizes is one in this many.
+const SIZE_SAMPLE_COUNT: u64 = 32;
+/// So large that the disks' present delays do not distort the time that is predicted for it.
+const RATE_SAMPLE_BYTES: u64 = 1 << 40;
+
+pub(super) type TicketId = u64;
+
+pub(super) struct QueueState {
+    waiting: BTreeMap<TicketId, Waiter>,
+    /// The latest plan, followed by later arrivals. It may have tickets that no longer wait.
+    order: VecDeque<TicketId>,
+    /// The start of the latest plan, up to its last urgent body whose deadline is near.
+    hurried: BTreeSet<TicketId>,
+    planned_at: Instant,
+    planner: DeadlinePlanner,
+    /// The size and the grant time of the bodies that no report includes yet.
+    granted: BTreeMap<TicketId, (u64, Instant)>,
+    predict_delay: DelayPredictor,
+    reported_at: Instant,
+    granted_at: Instant,
+    mean_body_bytes: u64,
+}
+
+impl QueueState {
+    pub fn new(predict_delay: DelayPredictor, now: Instant) -> Self {
+        Self {
+            waiting: BTreeMap::new(),
+            order: VecDeque::new(),
+            hurried: BTreeSet::new(),
+            planned_at: now,
+            planner: DeadlinePlanner::new(now),
+            granted: BTreeMap::new(),
+            predict_delay,
+            reported_at: now,
+            granted_at: now,
+            mean_body_bytes: 0,
+        }
+    }
+
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.waiting.is_empty() && now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL
+    }
+
+    pub fn add_waiter(&mut self, ticket: TicketId, waiter: Waiter, now: Instant) {
+        self.planner.advance_time(now, !self.waiting.is_empty());
+        self.mean_body_bytes = match self.mean_body_bytes {
+            0 => waiter.get_cost_bytes(),
+            mean => mean - mean / SIZE_SAMPLE_COUNT + waiter.get_cost_bytes() / SIZE_SAMPLE_COUNT,
+        };
+        self.waiting.insert(ticket, waiter);
+        self.order.push_back(ticket);
+    }
+
+    pub fn remove_waiter(&mut self, ticket: TicketId, now: Instant) {
+        self.planner.advance_time(now, !self.waiting.is_empty());
+        self.waiting.remove(&ticket);
+    }
+
+    pub fn remove_grant(&mut self, ticket: TicketId) {
+        self.granted.remove(&ticket);
+    }
+
+    pub fn record_report(&mut self, predict_delay: DelayPredictor, now: Instant) {
+        (self.predict_delay, self.reported_at) = (predict_delay, now);
+    }
+
+    /// Returns the bodies that may start now, each with the longest delay that its disks may confirm.
+    pub fn grant_bodies(&mut self, now: Instant) -> Vec<(TicketId, Duration)> {
+        self.planner.advance_time(now, !self.waiting.is_empty());
+        if now >= self.planned_at + PLAN_INTERVAL {
+            self.plan_order(now);
+        }
+        let target_delay = self.compute_target_delay();
+        // A gateway that lacks permits, or has died, must not keep the set from the others.
+        self.granted.retain(|_, &mut (_, granted_at)| now < granted_at + target_delay);
+        let mut granted_bytes =
+            self.granted.values().fold(0, |sum, &(size, _)| u64::saturating_add(sum, size));
+        let (mut grants, mut index) = (Vec::new(), 0);
+        while index < MAX_SKIPPED_BODY_COUNT
+            && let Some(&ticket) = self.order.get(index)
+        {
+            if let Some(&waiter) = self.waiting.get(&ticket) {
+                let delay_limit =
+                    if self.hurried.contains(&ticket) { NEAR_DEADLINE_DELAY } else { target_delay };
+                if self.estimate_delay(&waiter, granted_bytes, now) <= delay_limit {
+                    grants.push((ticket, MAX_CONFIRMED_DELAY));
+                    self.planner.record_grant(&waiter, self.waiting.len() > 1);
+                } else if now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL {
+                    grants.push((ticket, delay_limit));
+                } else {
+                    index += 1;
+                    continue;
+                }
+                granted_bytes = granted_bytes.saturating_add(waiter.get_cost_bytes());
+                self.record_grant(ticket, waiter, now);
+            }
+            self.order.remove(index);
+        }
+        grants
+    }
+
+    fn record_grant(&mut self, ticket: TicketId, waiter: Waiter, now: Instant) {
+        self.waiting.remove(&ticket);
+        self.granted.insert(ticket, (waiter.get_cost_bytes(), now));
+        self.granted_at = now;
+    }
+
+    fn compute_target_delay(&self) -> Duration {
+        let bytes = self.mean_body_bytes.saturating_mul(MAX_STARTED_BODY_COUNT);
+        self.predict_service_time(bytes).clamp(MIN_TARGET_DELAY, TARGET_DELAY)
+    }
+
+    fn predict_service_time(&self, bytes: u64) -> Duration {
+        (self.predict_delay)(None, bytes).saturating_sub((self.predict_delay)(None, 0))
+    }
+
+    /// The disks have worked since the report, and will also get `granted_bytes`.
+    fn estimate_delay(&self, waiter: &Waiter, granted_bytes: u64, now: Instant) -> Duration {
+        let worked_time = (self.predict_delay)(waiter.upload, 0).min(now - self.reported_at);
+        (self.predict_delay)(waiter.upload, granted_bytes).saturating_sub(worked_time)
+    }
+
+    /// Orders the urgent bodies first, then PutObjects and the parts of the oldest uploads by their
+    /// arrival, and then the other parts by the age of their upload.
+    fn plan_order(&mut self, now: Instant) {
+        let mut waiters = Vec::from_iter(self.waiting.iter().map(|(&id, &waiter)| (id, waiter)));
+        waiters.sort_by_key(|(_, waiter)| waiter.get_creation_order());
+        // Each estimate can be too slow, which would give up uploads needlessly: that of the grants
+        // after a stall, and that of the disks while different uploads wait for different slow ones.
+        let seconds_per_byte = (self.predict_service_time(RATE_SAMPLE_BYTES).as_secs_f64()
+            / RATE_SAMPLE_BYTES as f64)
+            .min(self.planner.get_seconds_per_byte());
+        self.order = self.planner.create_plan(&waiters, seconds_per_byte, now).urgent.into();
+        let is_near = |ticket| self.waiting[ticket].is_deadline_near(now);
+        let hurried_count = self.order.iter().rposition(is_near).map_or(0, |index| index + 1);
+        self.hurried = self.order.iter().take(hurried_count).copied().collect();
+        let body_time = self.predict_service_time(self.mean_body_bytes);
+        let started_count =
+            (TARGET_DELAY.div_duration_f64(body_time) as u64).min(MAX_STARTED_BODY_COUNT);
+        let last_sharing_order = waiters
+            .get((EQUAL_SHARE_PART_COUNT - started_count) as usize - 1)
+            .map_or(u64::MAX, |(_, waiter)| waiter.get_creation_order());
+        waiters.sort_by_cached_key(|(_, waiter)| {
+            let creation_order = waiter.upload.map_or(0, |_| waiter.get_creation_order());
+            (creation_order.max(last_sharing_order), Reverse(waiter.estimate_total_wait(now)))
+        });
+        // The second occurrence of an urgent ticket has no effect.
+        self.order.extend(waiters.into_iter().map(|(ticket, _)| ticket));
+        self.planned_at = now;
+    }
+}

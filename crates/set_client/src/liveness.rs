@@ -1,0 +1,85 @@
+//! Tells within a second that a node has stopped answering, while a call to it may take minutes.
+//!
+//! Any reply of the node counts. So a probe is sent only if there are no other calls to it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use barrow_protocol::messages::GetGatewayLoad;
+use barrow_types::NodeId;
+use futures::FutureExt;
+use futures::future::{BoxFuture, WeakShared, pending};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::nodes::NodeClient;
+
+/// A watched node is probed after an interval of this length without a reply.
+const PROBE_DELAY: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Liveness(Mutex<BTreeMap<NodeId, Peer>>);
+
+#[derive(Default)]
+struct Peer {
+    replied_at: Option<Instant>,
+    /// Whether a probe or a connection has failed since the latest reply.
+    is_silent: bool,
+    /// Lives while any caller waits for it.
+    watch: Option<WeakShared<BoxFuture<'static, ()>>>,
+}
+
+impl Liveness {
+    pub fn record_reply(&self, node: NodeId) {
+        let mut peers = self.0.lock();
+        let peer = peers.entry(node).or_default();
+        (peer.replied_at, peer.is_silent) = (Some(Instant::now()), false);
+    }
+
+    pub fn record_silence(&self, node: NodeId) {
+        self.0.lock().entry(node).or_default().is_silent = true;
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.0.lock().get(&node).is_some_and(|peer| peer.is_silent)
+    }
+
+    fn has_replied_since(&self, node: NodeId, time: Instant) -> bool {
+        self.0.lock().get(&node).is_some_and(|peer| peer.replied_at > Some(time))
+    }
+}
+
+impl NodeClient {
+    /// Returns once `node` has neither answered a probe nor any other call.
+    pub async fn wait_until_silent(&self, node: NodeId) {
+        if node == self.local_node {
+            return pending().await;
+        }
+        let watch = {
+            let mut peers = self.liveness.0.lock();
+            let weak_watch = &mut peers.entry(node).or_default().watch;
+            let running = weak_watch.as_ref().and_then(WeakShared::upgrade);
+            let watch = running
+                .filter(|watch| watch.peek().is_none())
+                .unwrap_or_else(|| self.clone().probe_until_silent(node).boxed().shared());
+            *weak_watch = watch.downgrade();
+            watch
+        };
+        watch.await;
+    }
+
+    async fn probe_until_silent(self, node: NodeId) {
+        loop {
+            let checked_at = Instant::now();
+            sleep(PROBE_DELAY).await;
+            if !self.liveness.has_replied_since(node, checked_at) {
+                _ = timeout(PROBE_TIMEOUT, self.call_node(node, &GetGatewayLoad)).await;
+            }
+            if !self.liveness.has_replied_since(node, checked_at) {
+                break;
+            }
+        }
+        self.liveness.record_silence(node);
+    }
+}
