@@ -10,3 +10,72 @@ through delay limits that rose with a request's rank. That had three costs:
 - At the dense site a part took 178 calls and 1.45 Opens, and each node opened 72 connections a second.
 - All uploads shared an overloaded set equally. With masters arriving at 2 and 4 times the capacity, 41% and 12% of it went into masters that completed.
 - With 118 s of parts in flight, every boto3 client lost its retry quota at the same rate.
+
+## Two designs
+
+Both are commits on main. The second removes the first.
+
+| Commit | Design |
+|---|---|
+| "Cut the waste of predicted admission" | Each gateway still predicts. It pings one member instead of 12, no longer assumes that a reported delay has shrunk, and lets older uploads go first until 80% of the timeout |
+| "Queue the bodies of a set on one node, and share permits by time" | One node decides for the set |
+
+## How the queue learns the delay
+
+| Option | Outcome |
+|---|---|
+| A window of granted, uncommitted bytes, clocked by commits | Rejected on paper. The bodies of slow clients would fill the window while the disks idle |
+| The host's own disk | Rejected on paper. It says nothing about a slow disk that a quorum needs, and stops the set when it is slow itself |
+| The host pings the 12 members | Rejected on paper. It polls, and the host cannot tell which of its grants a reply includes |
+| **Each body reports what it found at Open** | Two calls per part. The host runs the write path's own `predict_delay` on the report, so which disks pace a part is decided in one place |
+
+Without grants there are no reports. So after 2 s without either, one body goes as a probe, and its Open refuses it if the delay is still long.
+
+**Calls, not streams.** A stream per gateway and set would be 6,264 connections at 174 sets and 36 gateways, each with heartbeats. A call that is
+answered at the grant uses the existing connection. Any reply of the host's node shows that it is alive, so a probe is needed only between nodes that have no
+other traffic: 1.7 per part on 24 nodes with 4 parts a second each. The host watches the gateway in the same way, and drops the entries of a dead one.
+
+**No election.** Gateways try the members' nodes in one order. Any error leads to the next one, and at last to the gateway itself. A node of release 0.4.0
+answers `Unsupported`, so an upgrade needs no code of its own, and the parts of old gateways show in the reports. Bodies return to an earlier host as soon as it answers, because two
+queues would each plan with the whole rate.
+
+**A bypass.** Below 0.5 s of delay a body asks no queue. An idle cluster thus has no extra call and no host to wait for, and a `queue_limit` of 0 still admits bodies.
+
+## The order
+
+A body has three deadlines, with rising costs: its first refusal costs nothing lasting, the second costs 5 of an SDK's 500 retry tokens, and the third fails the
+upload. The planner serves earliest deadline first only as far as those need it, and the remaining capacity goes to the oldest uploads.
+
+Each row turns one rule off in the model of `crates/admission/tests/queueing`. Goodput is the share of the set's time in masters that completed. One seed.
+
+| Rule that is off | Workload | With it | Without it |
+|---|---|---|---|
+| Deadlines precede the order of uploads | 96 clients, 100 s in flight | No master fails | 156 fail |
+| The same | 40 s in flight, with clients that time out after 5 and 25 s | None fails | Those clients fail every master |
+| Uploads beyond the oldest 256 parts get only the rest | Arrivals at 2 and 4 times the capacity | 90%, 82% | 45%, 12% |
+| At most 128 bodies are at the disks | The same | 90%, 82% | 66%, 86% |
+| A near deadline raises the delay to 7.5 s | 8 clients, 110 s in flight, 1 hour | No master fails | 2 fail |
+| An upload gets 40 third attempts | 8 clients, 118 s | 1 of the 8 fails; 94% | 2; 85% |
+| Uploads beyond two attempts' capacity are given up | The same | 1; 94% | 6; 42% |
+| Uploads whose last deadlines cannot be met are given up | Masters of 64 parts, 250 s in flight | 98% | 83% |
+| Only whole uploads are given up | The same | 98% | 85% |
+
+The old order reached 79% in the last workload, and 89% and 90% where the queue has 97% and 96%: 16 clients with 250 s in flight, and 96 with 600 s.
+With 110, 118, 130 and 145 s in flight, 0, 1, 2 and 3 of 8 masters fail, which is what two attempts of 50 s and the write delay allow.
+
+## What failed
+
+- **Earliest deadline first at exactly 100% utilization** failed old uploads at random: 44% with 600 s in flight. Each failure let the next upload in with deadlines that
+  were already too close. Hence the check that all last deadlines can be met.
+- **Treating a second attempt as the last** for an upload without quota put its real last attempts behind the others' second ones. All 16 masters failed within an hour.
+- **Cutting an upload at the capacity** kept the eighth one alive on third attempts, which made all others slip: 4 to 6 of 8 failed. A utilization of 95% hid that, by a lucky rounding.
+- **Real boto3 failed 3 masters after 153 s**, where the model failed none. A cold disk assumes 1 MB/s, so it took 60 s of parts at once, and the rate of grants then looked like a stall.
+  The plan now uses the faster of that rate and the disks' own. The model's stall of 40 s does not reproduce the failure, so the gain is from that one run.
+- **The next run failed 1 master without any of its parts stored.** Bodies with a near deadline had the higher delay limit, so first attempts passed the third ones ahead of them. Those now share the limit.
+
+## What remains
+
+- **Keeping uploads alive has its price.** With parts of 72 ms and arrivals at 4 times the capacity for 10 minutes, the waiting parts reach 100 s. No master fails, but then nearly all capacity goes
+  into keeping them alive: 5% in masters that finish meanwhile, and 65% at twice the capacity. Refusing new uploads would finish more, and fail those.
+- **A part still takes 126 calls**, against a target of 60. Admission has 3.7 of them. The others are the write path's: 51 register reads of the upload and its bucket, 24 of
+  revocations, 24 inventories and 12 markers. Each of the three reads happens before and after the body.

@@ -167,6 +167,35 @@ def test_100_fresh_instances_load_48_nodes_within_a_quarter_of_the_mean(tmp_path
         assert all(abs(load * 48 / 1000 - 1) <= 0.25 for load in loads.values()), loads
 
 
+def test_connections_avoid_three_nodes_that_have_died_since_their_last_check(tmp_path):
+    with ExitStack() as resources:
+        selector = resources.enter_context(selectors.DefaultSelector())
+        nodes = [resources.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
+        for node in nodes:
+            selector.register(node, selectors.EVENT_READ)
+        command = describe_nodes(tmp_path, [("localhost", node.getsockname()[1]) for node in nodes])
+        port = find_base_port(1)
+        options = ["--instance=0", f"--bind=127.0.0.1:{port}"]
+        path = write_configuration(command + options, tmp_path)
+        resources.enter_context(run_process(["haproxy", "-f", path]))
+
+        def open_connection():
+            resources.enter_context(connect_when_listening(port)).sendall(b"part")
+            return resources.enter_context(accept_request(selector, b"part"))
+
+        # A node that has passed no check would be taken out by its first failed one.
+        for node in nodes:
+            with node.accept()[0] as check:
+                check.recv(1024)
+                check.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+        for node in nodes[9:]:
+            selector.unregister(node)
+            node.close()
+        # The dead nodes soon have the fewest connections.
+        ports = {open_connection().getsockname()[1] for _ in range(27)}
+        assert ports == {node.getsockname()[1] for node in nodes[:9]}
+
+
 def replace_resolver(text, port):
     """Without libc and the system's name servers, no query leaves this machine."""
     text = text.replace("last,libc,none", "last,none")

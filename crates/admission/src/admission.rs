@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::scheduler::{Entry, Scheduler, Ticket};
 use crate::ticker::Ticker;
-use crate::{AdmissionStatus, Limits, Refusal, Request, SetGrant, Waiter};
+use crate::{AdmissionStatus, Limits, Refusal, Request, SetGate, SetGrant, Waiter};
 
 /// How long a request that returns its permit waits before it asks its set again.
 const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
@@ -70,7 +70,11 @@ impl Admission {
 
     /// Waits for a grant of the request's set, and then for a permit. Dropping the future withdraws
     /// the request.
-    pub async fn acquire_permit(&self, request: Request) -> Result<Permit, Refusal> {
+    pub async fn acquire_permit(
+        &self,
+        request: Request,
+        wait_for_set: SetGate,
+    ) -> Result<Permit, Refusal> {
         let (ticket, entry) = self.state.lock().scheduler.create_entry(request, Instant::now());
         // The guard exists before the grant, so that cancellation at any point releases the ticket.
         let permit = Permit {
@@ -81,7 +85,7 @@ impl Admission {
             set_guard: Mutex::default(),
             has_sent_commit: AtomicBool::new(false),
         };
-        let set_grant = (entry.request.wait_for_set)(entry.waiter);
+        let set_grant = wait_for_set(entry.waiter);
         permit.wait_in_queue(entry, set_grant).await
     }
 
@@ -187,11 +191,12 @@ impl Permit {
     }
 
     /// Gives up the permit of a request that its set has failed, and waits for another until the
-    /// request's original deadline.
-    pub async fn return_to_queue(self) -> Result<Self, Refusal> {
+    /// request's original deadline. `set` differs from the first if the request has found its key elsewhere.
+    pub async fn return_to_queue(self, set: SetId, wait_for_set: SetGate) -> Result<Self, Refusal> {
         counter!("barrow_admission_requeued_total").increment(1);
-        let entry = self.remove_request().expect("the request has a permit");
-        let (wait_for_set, waiter) = (entry.request.wait_for_set.clone(), entry.waiter);
+        let mut entry = self.remove_request().expect("the request has a permit");
+        entry.request.set = set;
+        let waiter = entry.waiter;
         let set_grant = sleep(REQUEUE_BACKOFF).then(move |()| wait_for_set(waiter));
         self.wait_in_queue(entry, set_grant.boxed()).await
     }

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 /// The callers plan this often while bodies wait.
 pub(crate) const PLAN_INTERVAL: Duration = Duration::from_millis(100);
 /// After this many attempts of a part, a stock client aborts its upload.
-pub(crate) const STOCK_ATTEMPT_COUNT: u32 = 3;
+pub const STOCK_ATTEMPT_COUNT: u32 = 3;
 /// This many third attempts cost 200 tokens of a retry quota. 16 parts in flight borrow another 160.
 const MAX_THIRD_ATTEMPT_COUNT: u32 = 40;
 const MAX_TRACKED_UPLOADS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();

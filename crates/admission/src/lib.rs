@@ -28,7 +28,7 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 pub use admission::{Admission, Permit};
-pub use deadlines::Waiter;
+pub use deadlines::{STOCK_ATTEMPT_COUNT, Waiter};
 pub use origin::{BodyOrigin, BodyProgress, BodySpeed};
 pub use pool::{Pool, PoolPermit, Requester, TransferablePermit};
 pub use read_credit::{Download, ReadCredits};
@@ -68,7 +68,6 @@ pub struct Request {
     pub timeout: Option<Duration>,
     /// The length of the body, or zero if it is unknown.
     pub size: u64,
-    pub wait_for_set: SetGate,
     pub origin: BodyOrigin,
 }
 

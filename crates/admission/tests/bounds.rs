@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{Admission, Limits, Pool, Refusal, Request, Requester, SetGrant};
+use barrow_admission::{Admission, Limits, Pool, Refusal, Request, Requester, SetGate, SetGrant};
 use barrow_types::{SetId, UploadId};
 use fastrand::Rng;
 use futures::FutureExt;
@@ -26,13 +26,13 @@ async fn run_request(
     sleep(generate_duration(&mut rng, 3000)).await;
     let upload = UploadId { number: 1, nonce: rng.u64(..6) };
     let grant_time = Instant::now() + generate_duration(&mut rng, 300);
+    let wait_for_set: SetGate = Arc::new(move |_| {
+        let grant = SetGrant { delay_limit: Duration::MAX, guard: Box::new(()) };
+        sleep_until(grant_time).map(|()| grant).boxed()
+    });
     let request = Request {
         size: rng.u64(..1 << 20),
         origin: Default::default(),
-        wait_for_set: Arc::new(move |_| {
-            let grant = SetGrant { delay_limit: Duration::MAX, guard: Box::new(()) };
-            sleep_until(grant_time).map(|()| grant).boxed()
-        }),
         set: SetId(upload.nonce as u32 % 3),
         part: (rng.u8(..8) > 0).then(|| (upload, rng.u16(1..8))),
         attempt: if rng.bool() { 1 } else { rng.u32(..4) },
@@ -42,8 +42,9 @@ async fn run_request(
     let arrival = Instant::now();
     let returns_to_queue = rng.bool();
     let acquire_permit = async {
-        let permit = admission.acquire_permit(request).await?;
-        if returns_to_queue { permit.return_to_queue().await } else { Ok(permit) }
+        let set = request.set;
+        let permit = admission.acquire_permit(request, wait_for_set.clone()).await?;
+        if returns_to_queue { permit.return_to_queue(set, wait_for_set).await } else { Ok(permit) }
     };
     let result = timeout(generate_duration(&mut rng, 2000), acquire_permit).await;
     assert!(arrival.elapsed() <= wait_limit);

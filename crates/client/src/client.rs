@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::body::{BodySignals, RequestBody, build_body};
 use crate::connection::{ConnectionPool, build_tls_config};
+use crate::retry_quota::RetryQuota;
 use crate::signing::sign_request;
 use crate::{ClientOptions, Endpoint, Error, Request, Response, Result, StreamingResponse};
 
@@ -33,6 +34,7 @@ pub struct Client {
     pools: Arc<[Arc<ConnectionPool>]>,
     next_pool_index: Arc<AtomicUsize>,
     statistics: Arc<Mutex<Statistics>>,
+    retry_quota: Option<Arc<RetryQuota>>,
 }
 
 impl Client {
@@ -51,6 +53,7 @@ impl Client {
             pools: endpoints.iter().map(create_pool).collect(),
             next_pool_index: Arc::default(),
             statistics: Arc::default(),
+            retry_quota: None,
             options: Arc::new(options),
         })
     }
@@ -65,6 +68,11 @@ impl Client {
     /// Returns a clone that counts its attempts separately, from zero.
     pub fn with_new_statistics(&self) -> Self {
         Self { statistics: Arc::default(), ..self.clone() }
+    }
+
+    /// Returns a clone whose retries are limited by a full quota of its own, as a new SDK client's are.
+    pub fn with_new_retry_quota(&self) -> Self {
+        Self { retry_quota: Some(Arc::default()), ..self.clone() }
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -88,7 +96,7 @@ impl Client {
         read_response: impl Fn(StreamingResponse) -> F,
     ) -> Result<T> {
         let mut failed_endpoints = Vec::new();
-        let mut backoff = self.options.initial_backoff;
+        let (mut backoff, mut last_retry_cost) = (self.options.initial_backoff, None);
         loop {
             let pool = self.select_pool(&failed_endpoints);
             // The AWS SDKs number their attempts, which lets any node recognize a retry.
@@ -101,7 +109,12 @@ impl Client {
             let result = Box::pin(attempt).await;
             self.statistics.lock().attempt_count += 1;
             let error = match result {
-                Ok(value) => return Ok(value),
+                Ok(value) => {
+                    self.retry_quota
+                        .as_ref()
+                        .inspect(|quota| quota.record_success(last_retry_cost));
+                    return Ok(value);
+                }
                 Err(error) => error,
             };
             let code = error.get_code().to_owned();
@@ -109,6 +122,9 @@ impl Client {
             failed_endpoints.push(&pool.endpoint);
             if !error.is_retryable() || failed_endpoints.len() as u32 >= self.options.max_attempts {
                 return Err(error);
+            }
+            if let Some(quota) = &self.retry_quota {
+                last_retry_cost = Some(quota.acquire_tokens(&error).ok_or(error)?);
             }
             sleep(backoff.mul_f64(fastrand::f64())).await;
             backoff = MAX_BACKOFF.min(backoff * 2);

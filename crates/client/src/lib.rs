@@ -18,6 +18,7 @@ mod options;
 mod payload_mode;
 mod request;
 mod response;
+mod retry_quota;
 mod signing;
 mod streams;
 mod versions;

@@ -90,6 +90,9 @@ pub enum WriteError {
 pub(crate) trait BodyWrite {
     type Output;
 
+    /// Returns the set that stores the body. It is a guess until the request has had a permit.
+    fn get_set(&self) -> &SetClient;
+
     /// Returns the register that the request changes under its permit, if that is contended.
     fn find_contended_key(&self) -> Option<RegisterId> {
         None
@@ -106,28 +109,29 @@ pub(crate) trait BodyWrite {
 }
 
 impl Gateway {
-    /// Runs `write`, which stores a body on `set`, under a permit. `part` is `None` for an object.
+    /// Runs `write`, which stores a body, under a permit. `part` is `None` for an object.
     pub(crate) async fn write_with_permit<W: BodyWrite>(
         &self,
-        set: SetClient,
         part: Option<(UploadId, PartNumber)>,
         BodyRequest { admission, attempt, deadline, source }: BodyRequest<'_>,
         mut write: W,
     ) -> Result<W::Output, WriteError> {
         let request = barrow_admission::Request {
-            set: set.id,
+            set: write.get_set().id,
             part,
             attempt,
             timeout: deadline.map(|deadline| deadline - Instant::now()),
             size: source.get_declared_length(),
-            wait_for_set: create_set_gate(set.clone()),
             origin: BodyOrigin { contended_key: write.find_contended_key(), ..source.get_origin() },
         };
         let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
         let start_signal = source.get_start_signal().clone();
-        let (mut decision, mut cause) = (admission.acquire_permit(request).await, None);
+        let mut decision =
+            admission.acquire_permit(request, create_set_gate(write.get_set())).await;
+        let mut cause = None;
         loop {
-            let permit = Arc::new(decision.map_err(|it| explain_refusal(it, cause, &set))?);
+            let permit =
+                Arc::new(decision.map_err(|it| explain_refusal(it, cause, write.get_set()))?);
             let result = {
                 let writing = pin!(run_write(&mut write, &permit, source));
                 tokio::select! {
@@ -152,13 +156,15 @@ impl Gateway {
             }
             mark_rare_branch!("a request returns to the queue");
             let permit = Arc::into_inner(permit).expect("only a commit shares the permit");
-            decision = permit.return_to_queue().await;
+            let set = write.get_set();
+            decision = permit.return_to_queue(set.id, create_set_gate(set)).await;
         }
     }
 }
 
 /// An inline object writes no shard, so it needs only a write quorum.
-fn create_set_gate(set: SetClient) -> SetGate {
+fn create_set_gate(set: &SetClient) -> SetGate {
+    let set = set.clone();
     Arc::new(move |waiter| {
         let set = set.clone();
         async move {

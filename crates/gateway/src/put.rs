@@ -12,7 +12,7 @@ use barrow_protocol::records::{
     ChangeSource, CompletionEpoch, CompletionStart, KeyError, KeyRecord, ManifestReceipts,
     PartListDigest, PublishedObject, UploadKind, WriteConditions,
 };
-use barrow_set_client::{Body, Crc64, Retry, VerifiedDigests, report_memory_error};
+use barrow_set_client::{Body, Crc64, Retry, SetClient, VerifiedDigests, report_memory_error};
 use barrow_types::{
     Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, RegisterId,
     Timestamp, UploadId,
@@ -47,7 +47,7 @@ impl Gateway {
         // A stale entry would make the request wait in the queue of the wrong set.
         Box::pin(self.read_cached_owner(&self.locate_home(&request.key))).await;
         let put = Put::new(self, request);
-        self.write_with_permit(put.key.set.clone(), None, body, put).await
+        self.write_with_permit(None, body, put).await
     }
 
     /// Aborts those of the oldest PutObjects of `key` that their gateways do not confirm. One whose
@@ -88,6 +88,10 @@ struct Put {
 
 impl BodyWrite for Put {
     type Output = PublishedObject;
+
+    fn get_set(&self) -> &SetClient {
+        &self.key.set
+    }
 
     fn find_contended_key(&self) -> Option<RegisterId> {
         Some(self.key.register).filter(|&register| self.key.set.is_contended(register))

@@ -8,7 +8,7 @@ use std::time::Duration;
 use barrow_admission::{Permit, TransferablePermit};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
-use barrow_set_client::{Body, PartRequest, Retry, WriteKind};
+use barrow_set_client::{Body, PartRequest, Retry, SetClient, WriteKind};
 use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, UploadId,
     mark_rare_branch,
@@ -47,6 +47,10 @@ struct PartWrite<'a> {
 
 impl BodyWrite for PartWrite<'_> {
     type Output = PartInfo;
+
+    fn get_set(&self) -> &SetClient {
+        &self.key.set
+    }
 
     async fn open_target(&mut self) -> Result<Option<UploadChecksum>, StoreError> {
         let OpenUpload { key, settings } =
@@ -120,7 +124,7 @@ impl Gateway {
         let create = || async {
             let waits_for_space = Instant::now() < deadlines.retry
                 && deadlines.cancellation - Instant::now() > HEADROOM_ATTEMPT_TIMEOUT;
-            let space = SpaceRequirement { bytes: 0, waits_for_space };
+            let space = SpaceRequirement { bytes: 0, waits_for_space, candidate: None };
             let result = self.place_and_change_key(key, space, add_upload).await;
             is_proposed.store(false, Relaxed);
             Ok(self.verify_storage_full(result, 0, WriteKind::NewUpload).await?.1?)
@@ -142,9 +146,8 @@ impl Gateway {
         body: BodyRequest<'_>,
     ) -> Result<PartInfo, WriteError> {
         let key = self.guess_owner(key, Some(id));
-        let set = key.set.clone();
         let write = PartWrite { gateway: self, key, id, request, required_creator };
-        self.write_with_permit(set, Some((id, request.number)), body, write).await
+        self.write_with_permit(Some((id, request.number)), body, write).await
     }
 
     /// Returns the upload once it is open.

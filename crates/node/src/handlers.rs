@@ -1,5 +1,6 @@
 //! The calls that address a node as a whole.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,10 +8,11 @@ use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     AwaitGrant, ChangeFaults, ControlScrub, DiskScanRequest, FinishGrant, FormatDisk, GatewayLoad,
-    GetConfigSummary, GetGatewayLoad, IsPutRunning, ListQuotaReports, PredictHintDelivery,
-    QueueOutcome, ReportQuotaUsage, ScanIndexes, SetFaultErrno, StartRepair,
+    GetConfigSummary, GetGatewayLoad, IsPutRunning, ListQuotaReports, ListUnreachableSets,
+    PredictHintDelivery, QueueOutcome, ReportQuotaUsage, ScanIndexes, SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
+use barrow_types::SetId;
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -41,6 +43,12 @@ impl NodeHandler<AwaitGrant> for Node {
 impl NodeHandler<FinishGrant> for Node {
     async fn handle_call(self: &Arc<Self>, call: FinishGrant) {
         self.cluster.find_set(call.set).inspect(|set| set.finish_queued_body(call));
+    }
+}
+
+impl NodeHandler<ListUnreachableSets> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ListUnreachableSets) -> BTreeSet<SetId> {
+        self.cluster.list_unreachable_sets(&call.0).await
     }
 }
 

@@ -18,6 +18,7 @@ impl Node {
             disks: self.list_disk_statuses(),
             spares: self.slots.iter().filter_map(|slot| slot.get_spare_status()).collect(),
             pending_restart_sections: self.pending_restart_sections.lock().clone(),
+            unreachable_nodes: Vec::new(),
             clock_offset_seconds: self.cluster.peer_clocks.compare_clocks().find_offset_seconds(),
             uncounted_seconds: self
                 .slots
@@ -41,6 +42,10 @@ impl NodeHandler<GetNodeStatus> for Node {
     async fn handle_call(self: &Arc<Self>, _: GetNodeStatus) -> JsonReport<NodeStatus> {
         let openings: Vec<_> = self.slots.iter().filter_map(|slot| slot.get_opening()).collect();
         join_all(openings.iter().map(|opening| opening.check_external_changes())).await;
-        JsonReport::new(&self.get_status())
+        let (unreachable, map) =
+            (self.cluster.list_unreachable_nodes().await, self.cluster.get_largest_map());
+        let unreachable_nodes =
+            unreachable.into_iter().map(|node| map.get_node(node).name.clone()).collect();
+        JsonReport::new(&NodeStatus { unreachable_nodes, ..self.get_status() })
     }
 }

@@ -193,7 +193,7 @@ impl Request {
         self.estimate_attempt_number() > 1
     }
 
-    fn estimate_attempt_number(&self) -> u32 {
+    pub fn estimate_attempt_number(&self) -> u32 {
         // The CRT client declares every attempt as the first.
         let is_reliable = |&number: &u32| number > 1 || !self.profile.is_crt;
         find_attempt_number(&self.head.headers)

@@ -37,6 +37,7 @@ mod isolation;
 mod operation;
 mod operations;
 mod outbound;
+mod partial_isolation;
 mod payload;
 mod pool_permit;
 mod pools;

@@ -19,6 +19,7 @@ use crate::admin_handler::AdminHandler;
 use crate::connection::{ConnectionSlots, ReceiveBuffer};
 use crate::http_server::serve_client;
 use crate::isolation::IsolationMonitor;
+use crate::partial_isolation::PartialIsolation;
 use crate::pools::Pools;
 use crate::state::Service;
 use crate::withdrawal::monitor_load;
@@ -67,6 +68,9 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
     let probes = isolation.clone().run_probes(gateway.clone(), admission);
     let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
     let slots = ConnectionSlots::new(config.max_connections);
+    let partial_isolation = Arc::<PartialIsolation>::default();
+    let set_probes = partial_isolation.clone().run_probes(gateway.clone(), slots.clone());
+    let _set_probes = AbortOnDropHandle::new(tokio::spawn(set_probes));
     let tasks = TaskTracker::new();
     let service = Arc::new(Service {
         gateway,
@@ -77,6 +81,7 @@ pub async fn serve(listener: TcpListener, options: ServerOptions, shutdown: Canc
         access_keys,
         pools,
         isolation,
+        partial_isolation,
         admin,
         tasks,
         downloads,

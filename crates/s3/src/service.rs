@@ -117,6 +117,9 @@ impl Service {
         if self.gateway.cluster.peer_clocks.is_local_clock_wrong() {
             return Some("this one's clock disagrees with its peers and its clients");
         }
+        if self.partial_isolation.is_withdrawn() {
+            return Some("this one cannot reach a set that its peers reach");
+        }
         self.gateway.load.lock().is_withdrawn.then_some("this one is far slower than its peers")
     }
 
@@ -223,11 +226,19 @@ impl Service {
             return Err(ErrorCode::SlowDown.with_message("The node has too many connections."));
         }
         request.start_watching(operation, &exchange.connection);
-        let permit = request.acquire_pool_permit(operation).await?.map(Arc::new);
-        // An operation that continues after its client has left owns the request, and so the permit.
-        request.head.extensions.insert(permit.clone());
-        let pace_refusal = request.create_refusal_pacer(operation);
-        let response = run_operation(operation, request, payload).await.map_err(pace_refusal)?;
+        let set_isolation = request.watch_set_isolation(exchange.connection.clone());
+        let run_with_permit = async {
+            let permit = request.acquire_pool_permit(operation).await?.map(Arc::new);
+            // An operation that continues after its client has left owns the request, and so the permit.
+            request.head.extensions.insert(permit.clone());
+            let pace_refusal = request.create_refusal_pacer(operation);
+            Ok((run_operation(operation, request, payload).await.map_err(pace_refusal)?, permit))
+        };
+        let (response, permit) = tokio::select! {
+            biased;
+            error = set_isolation => Err(error),
+            result = run_with_permit => result,
+        }?;
         Ok(admit_response(response).await?.hold_until_sent(permit))
     }
 }

@@ -11,6 +11,7 @@ use tokio_util::task::TaskTracker;
 use crate::admin_handler::AdminHandler;
 use crate::cors::KnownCorsRules;
 use crate::isolation::IsolationMonitor;
+use crate::partial_isolation::PartialIsolation;
 use crate::pools::Pools;
 
 /// What all requests of a node share.
@@ -23,6 +24,7 @@ pub(crate) struct Service {
     pub access_keys: watch::Receiver<Vec<AccessKey>>,
     pub pools: Pools,
     pub isolation: Arc<IsolationMonitor>,
+    pub partial_isolation: Arc<PartialIsolation>,
     pub admin: Arc<dyn AdminHandler>,
     /// Connections, and operations that outlive theirs. A drain waits for them.
     pub tasks: TaskTracker,

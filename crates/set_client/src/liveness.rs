@@ -24,7 +24,7 @@ pub struct Liveness(Mutex<BTreeMap<NodeId, Peer>>);
 #[derive(Default)]
 struct Peer {
     replied_at: Option<Instant>,
-    /// Whether a probe or a connection has failed since the latest reply.
+    /// Whether a call that was sent after the latest reply has failed.
     is_silent: bool,
     /// Lives while any caller waits for it.
     watch: Option<WeakShared<BoxFuture<'static, ()>>>,
@@ -37,8 +37,11 @@ impl Liveness {
         (peer.replied_at, peer.is_silent) = (Some(Instant::now()), false);
     }
 
-    pub fn record_silence(&self, node: NodeId) {
-        self.0.lock().entry(node).or_default().is_silent = true;
+    /// Records that a call which was sent at `sent_at` has got no reply.
+    pub fn record_failure(&self, node: NodeId, sent_at: Instant) {
+        let mut peers = self.0.lock();
+        let peer = peers.entry(node).or_default();
+        peer.is_silent |= peer.replied_at <= Some(sent_at);
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
@@ -77,9 +80,8 @@ impl NodeClient {
                 _ = timeout(PROBE_TIMEOUT, self.call_node(node, &GetGatewayLoad)).await;
             }
             if !self.liveness.has_replied_since(node, checked_at) {
-                break;
+                return self.liveness.record_failure(node, checked_at);
             }
         }
-        self.liveness.record_silence(node);
     }
 }

@@ -11,6 +11,7 @@ use barrow_rpc::Transport;
 use barrow_types::NodeId;
 use barrow_types::encoding::decode_value;
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::error::CallError;
 use crate::liveness::Liveness;
@@ -38,9 +39,10 @@ impl NodeClient {
         timeout: Duration,
     ) -> impl Future<Output = Result<T, CallError>> + Send + use<T> {
         let reply = tokio::time::timeout(timeout, self.transport.call(node, request));
-        let liveness = self.liveness.clone();
+        let (liveness, sent_at) = (self.liveness.clone(), Instant::now());
         async move {
-            let bytes = reply.await.map_err(|_| CallError::Timeout)??;
+            let result = reply.await.map_err(|_| CallError::Timeout).and_then(|reply| Ok(reply?));
+            let bytes = result.inspect_err(|_| liveness.record_failure(node, sent_at))?;
             liveness.record_reply(node);
             Ok(decode_value::<Response<T>>("reply", &bytes)??)
         }

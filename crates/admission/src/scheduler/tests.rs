@@ -1,8 +1,3 @@
-use std::future::pending;
-use std::sync::Arc;
-
-use futures::FutureExt;
-
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(50);
@@ -22,7 +17,6 @@ fn create_request(set: u32, upload: u64, part: PartNumber, attempt: u32) -> Requ
         attempt,
         timeout: None,
         size: 20 << 20,
-        wait_for_set: Arc::new(|_| pending().boxed()),
         origin: Default::default(),
     }
 }

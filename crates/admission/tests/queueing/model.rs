@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_admission::{
-    Admission, BodyOrigin, BodyProgress, BodySpeed, DelayPredictor, Limits, Request, SetGrant,
-    SetQueue, Waiter,
+    Admission, BodyOrigin, BodyProgress, BodySpeed, DelayPredictor, Limits, Request, SetGate,
+    SetGrant, SetQueue, Waiter,
 };
 use barrow_types::{PartNumber, SetId, Timestamp, UploadId};
 use fastrand::Rng;
@@ -184,21 +184,21 @@ impl Client<'_> {
         let Model { nodes, sets, rng, scenario, .. } = self.model;
         let node = &nodes[rng.borrow_mut().usize(..nodes.len())];
         let (set, origin) = (&sets[self.group.set_index], BodyOrigin::default());
-        let gate = set.clone();
+        let (set_id, gate) = (SetId(self.group.set_index as u32), set.clone());
+        let gate: SetGate = Arc::new(move |waiter| gate.clone().wait_for_grant(waiter).boxed());
         let request = Request {
-            set: SetId(self.group.set_index as u32),
+            set: set_id,
             part: Some(part),
             attempt,
             timeout: self.group.queue_timeout,
             size: PART_SIZE,
-            wait_for_set: Arc::new(move |waiter| gate.clone().wait_for_grant(waiter).boxed()),
             origin: origin.clone(),
         };
-        let mut decision = node.acquire_permit(request).await;
+        let mut decision = node.acquire_permit(request, gate.clone()).await;
         while let Ok(permit) = decision {
             self.outcome.borrow_mut().open_count += 1;
             if set.measure_delay() > permit.get_delay_limit() {
-                decision = permit.return_to_queue().await;
+                decision = permit.return_to_queue(set_id, gate.clone()).await;
                 continue;
             }
             let id = set.next_ticket.fetch_add(1, Relaxed);

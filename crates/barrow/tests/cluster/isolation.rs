@@ -51,6 +51,43 @@ async fn isolated_node_refuses_first_attempts_and_holds_retries() -> Result<()> 
 }
 
 #[tokio::test]
+async fn node_that_alone_cannot_reach_a_set_sends_its_requests_elsewhere() -> Result<()> {
+    let (mut cluster, _) = start_cluster().await?;
+    let network = Network::install_relays(&mut cluster).await?;
+    let client = cluster.create_node_client(5).with_options(|options| options.max_attempts = 1)?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let health_request = Request::new(Method::GET, "/_barrow/health");
+    let build_attempt = |header| {
+        client.build_part_request(&upload, 1, "content").with_header("amz-sdk-request", header)
+    };
+
+    network.set_blocked_links((1..5).map(|peer| (5, peer)));
+    for header in ["attempt=1", "attempt=2"] {
+        let error = client.send(&build_attempt(header)).await.unwrap_err();
+        assert!(error.to_string().contains("try another node"), "{error}");
+    }
+    let error = client.send(&health_request).await.unwrap_err();
+    assert!(error.to_string().contains("cannot reach a set"), "{error}");
+    cluster.create_node_client(0).send(&health_request).await?;
+    let status = String::from_utf8(cluster.try_command(&["admin", "status"]).await?.stdout)?;
+    // A node that reports the status has no answer from the other end of its own broken links.
+    let links = ["broken link: it cannot call node1, node2", "broken link: it cannot call node5"];
+    assert!(links.iter().any(|link| status.contains(link)), "{status}");
+
+    let heal_once_last_attempt_waits = async {
+        let result = wait_until("the last attempt waits", || async {
+            Ok(cluster.get_node_metrics(5).await?.sum_values("barrow_admission_queue_depth") == 1.0)
+        });
+        result.await.inspect(|()| network.set_blocked_links([]))
+    };
+    let last_attempt = build_attempt("attempt=3");
+    let (part, healed) = tokio::join!(client.send(&last_attempt), heal_once_last_attempt_waits);
+    healed.and(part.map_err(Into::into))?;
+    wait_until("the node is healthy", || async { Ok(client.send(&health_request).await.is_ok()) })
+        .await
+}
+
+#[tokio::test]
 async fn wait_for_a_probe_counts_toward_the_queue_timeout() -> Result<()> {
     let builder = configure_cluster().with_setting("admission.queue_timeout", "1s");
     let (cluster, _) = start_cluster_with(builder.with_nodes(3).with_disks_per_node(4)).await?;

@@ -1,5 +1,7 @@
 //! The choice of a master's set, and keys whose owner is not their home.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -470,4 +472,26 @@ async fn new_masters_avoid_a_set_whose_ninth_disk_is_full() -> Result<()> {
         assert_eq!(site.get_owner(&client.create_upload(BUCKET, &key).await?), 0, "{key}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn put_object_of_a_new_key_avoids_a_degraded_home() -> Result<()> {
+    let builder = configure_cluster().with_nodes(6).with_disks_per_node(4);
+    // The healthy set is drawn at random, and this many draws do not miss it.
+    let builder = builder.with_setting("placement.sample_count", "40");
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let site = Site { config: Config::load_file(&cluster.config_path)?, cluster, client };
+    site.cluster.wait_until_healthy().await?;
+    for disk in &site.list_disks(0)[..2] {
+        site.cluster.set_fault(disk, "--error-rate 1").await?;
+    }
+    let (client, content) = (site.create_single_attempt_client(0)?, Content::new(1, PART_SIZE));
+    let next_index = AtomicUsize::new(0);
+    let put_object = async || {
+        let key = site.list_keys("frame", 0).nth(next_index.fetch_add(1, Relaxed)).unwrap();
+        client.put_object(BUCKET, &key, content).await?;
+        client.verify_object(BUCKET, &key, content).await?;
+        anyhow::Ok(site.cluster.get_holders(BUCKET, &key).await?.len() > 10)
+    };
+    wait_until("a new object gets more holders than its home has disks", put_object).await
 }

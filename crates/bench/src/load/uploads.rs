@@ -60,7 +60,8 @@ impl LoadState {
     }
 
     async fn upload_master(self: &Arc<Self>, master: &mut Master) -> Result<()> {
-        let Self { upload_client: client, workload, .. } = &**self;
+        // Each master stands for one run of a stock client.
+        let (client, workload) = (&self.upload_client.with_new_retry_quota(), &self.workload);
         let part_count = fastrand::u64(workload.parts.clone());
         let content = Content::new(master.seed, part_count * workload.part_size);
         if part_count == 1 {
@@ -71,7 +72,7 @@ impl LoadState {
         let owner = upload.id.parse::<UploadId>().ok().and_then(|id| id.get_set());
         master.set = master.set.map(|home| owner.map_or(home, |set| set.0));
         let result = async {
-            let parts = self.upload_parts(&upload, master, content).await?;
+            let parts = self.upload_parts(client, &upload, master, content).await?;
             master.is_truncated = (parts.len() as u64) < part_count;
             self.time_request(Operation::Complete, client.complete_upload(&upload, &parts)).await
         }
@@ -94,6 +95,7 @@ impl LoadState {
     /// Returns at the first part that fails, and cancels the others, as stock clients do.
     async fn upload_parts(
         self: &Arc<Self>,
+        client: &Client,
         upload: &Arc<Upload>,
         master: &mut Master,
         content: Content,
@@ -108,7 +110,12 @@ impl LoadState {
             for (content, number) in
                 remaining.by_ref().take(self.workload.parts_in_flight - tasks.len())
             {
-                tasks.spawn(self.clone().upload_part(upload.clone(), number, content));
+                tasks.spawn(self.clone().upload_part(
+                    client.with_new_statistics(),
+                    upload.clone(),
+                    number,
+                    content,
+                ));
             }
             let Some(result) = tasks.join_next().await else { break };
             parts.push(result??);
@@ -120,11 +127,11 @@ impl LoadState {
 
     async fn upload_part(
         self: Arc<Self>,
+        client: Client,
         upload: Arc<Upload>,
         number: u32,
         content: Content,
     ) -> Result<Part> {
-        let client = self.upload_client.with_new_statistics();
         let request = client.upload_part(&upload, number, content);
         let result = self.time_request(Operation::Part, request).await;
         self.record_attempts(&client);

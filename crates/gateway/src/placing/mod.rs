@@ -4,15 +4,17 @@ mod ranking;
 mod returns;
 mod sample;
 
+use std::cmp::Ordering;
+
 use barrow_protocol::StoreError;
 use barrow_protocol::load::{HEADROOM_FRACTION, SetLoad, compute_surplus_fraction};
 use barrow_protocol::records::{Forward, Generation, KeyRecord, Ownership, Transfer};
 use barrow_set_client::SetClient;
-use barrow_types::ObjectKey;
+use barrow_types::{ObjectKey, SetId};
 use futures::future::join_all;
 use metrics::counter;
 
-use self::ranking::Ranking;
+use self::ranking::{LOW_FREE_FRACTION, Ranking};
 use self::sample::Sample;
 use crate::locate::{Route, transfer_key};
 use crate::located_key::{LocatedKey, repeat_until_outcome_known};
@@ -21,6 +23,8 @@ use crate::state::Gateway;
 
 /// How many samples a request takes while the best set is degraded or nearly full.
 const MAX_SAMPLE_ROUNDS: usize = 4;
+/// A PutObject tries another set if that has this much more of its capacity free, as an added one has.
+const MIN_FREE_FRACTION_GAIN: f64 = 0.05;
 
 /// What an upload needs from the set of an empty key.
 #[derive(Clone, Copy)]
@@ -29,6 +33,8 @@ pub(crate) struct SpaceRequirement {
     pub bytes: u64,
     /// Whether to fail rather than use a set's headroom, while one that may have space is down.
     pub waits_for_space: bool,
+    /// If present, the only set that is compared with the owner.
+    pub candidate: Option<SetId>,
 }
 
 enum Placement {
@@ -76,7 +82,8 @@ impl Gateway {
     }
 
     /// Like [`Self::change_key_idempotently`], but moves an empty key if its owner, which is
-    /// probably the set of `key`, has no room for an object of `size` bytes beside its headroom.
+    /// probably the set of `key`, has no room for an object of `size` bytes beside its headroom, or if
+    /// another set looks better.
     pub(crate) async fn change_key_with_room<T: Send>(
         &self,
         key: &LocatedKey,
@@ -84,14 +91,37 @@ impl Gateway {
         change: impl Fn(&mut KeyRecord) -> T + Send + Sync,
     ) -> Result<(LocatedKey, T), StoreError> {
         // An inline object is hardly larger than the forward that would replace it.
-        if size <= MAX_INLINE_SIZE || !is_short_of_space(&key.set, size).await {
+        let is_sharded = size > MAX_INLINE_SIZE;
+        let needs_space = is_sharded && is_short_of_space(&key.set, size).await;
+        let candidate =
+            (is_sharded && !needs_space).then(|| self.draw_better_set(&key.set)).flatten();
+        if !needs_space && candidate.is_none() {
             match self.change_key_idempotently(&key.name, &change).await {
                 Err(StoreError::StorageFull { .. }) => {}
                 result => return result,
             }
         }
-        let space = SpaceRequirement { bytes: size, waits_for_space: false };
+        let space = SpaceRequirement { bytes: size, waits_for_space: false, candidate };
         Box::pin(self.place_and_change_key(&key.name, space, change)).await
+    }
+
+    /// Returns a random set whose last reports are better than those of `owner`. It does no I/O, so that
+    /// only the PutObjects that may gain from a move pay for measuring sets.
+    fn draw_better_set(&self, owner: &SetClient) -> Option<SetId> {
+        let (impaired_count, free_fraction) =
+            (owner.count_impaired_members(), owner.get_known_free_fraction());
+        let sample_count = self.cluster.config.placement.sample_count.get();
+        let mut sets = (1..sample_count)
+            .map(|_| self.cluster.select_active_set(self.environment.generate_u64() as usize));
+        let is_better = |set: &SetClient| match set.count_impaired_members().cmp(&impaired_count) {
+            Ordering::Equal => {
+                set.get_known_free_fraction() > free_fraction + MIN_FREE_FRACTION_GAIN
+                    || free_fraction < LOW_FREE_FRACTION
+                        && set.get_known_free_fraction() >= LOW_FREE_FRACTION
+            }
+            ordering => ordering.is_lt(),
+        };
+        sets.find(is_better).map(|set| set.id)
     }
 
     async fn place_key(
@@ -128,7 +158,7 @@ impl Gateway {
             // A node that has just started knows only the sets of its configuration file.
             Box::pin(self.cluster.refresh_map()).await?;
         }
-        let sample = self.sample_sets(&owner.set, space.bytes).await;
+        let sample = self.sample_sets(&owner.set, space).await;
         sample.check_unavailable_sets(space.waits_for_space)?;
         let is_other = |set: &SetClient| set.id != owner.set.id;
         let Some(target) = sample.choose_set(home.register).await.filter(is_other) else {
@@ -171,16 +201,17 @@ impl Gateway {
     }
 
     /// Measures `owner` and random other sets.
-    async fn sample_sets(&self, owner: &SetClient, required_bytes: u64) -> Sample {
+    async fn sample_sets(&self, owner: &SetClient, space: SpaceRequirement) -> Sample {
         let sample_count = self.cluster.config.placement.sample_count.get();
         let mut candidates = self.cluster.list_active_sets();
-        candidates.retain(|set| set.id != owner.id);
+        candidates
+            .retain(|set| set.id != owner.id && space.candidate.is_none_or(|id| id == set.id));
         let mut drawn = self.cluster.draw_sets(&mut candidates, sample_count - 1);
         // The last of equal sets wins, and staying with the owner would never fill a new set.
         drawn.insert(0, owner.clone());
         let measure_load = async |set: &SetClient| {
             let load = set.measure_load().await;
-            if load.free_bytes < required_bytes { SetLoad { free_bytes: 0, ..load } } else { load }
+            if load.free_bytes < space.bytes { SetLoad { free_bytes: 0, ..load } } else { load }
         };
         let mut sample = Sample::default();
         for round_count in 1.. {

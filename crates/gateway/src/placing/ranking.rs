@@ -7,7 +7,7 @@ use barrow_types::SET_SIZE;
 
 /// Below this fraction of free space, a set's share of the uploads falls with its square, unless no
 /// other set has more free bytes.
-const LOW_FREE_FRACTION: f64 = 0.15;
+pub(super) const LOW_FREE_FRACTION: f64 = 0.15;
 /// A set with less than this fraction of that free space is not preferred for its spare bandwidth.
 const MIN_SPARE_SPACE_FACTOR: f64 = 0.75;
 /// Disks that would drain their queues in this time have bandwidth to spare.

@@ -1,11 +1,12 @@
-//! The queue of a set, in which the bodies of all gateways wait.
+//! The queue of a set, in which the bodies of all gateways wait, and the sets that a gateway reaches.
 //!
-//! A gateway that gets any error tries another node, and at last itself. So these calls need no
-//! feature: during an upgrade, the queue is on the first node that understands them.
+//! A gateway that gets any error tries another node, and at last itself. So the queue needs no
+//! feature: during an upgrade, the queue is on the first node that understands it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_disk::WriteEstimate;
+use barrow_disk::{STALL_THRESHOLD, WriteEstimate};
 use barrow_types::{MemberSet, NodeId, SET_SIZE, SetId, UploadId};
 use serde::{Deserialize, Serialize};
 
@@ -66,4 +67,14 @@ pub struct FinishGrant {
 impl NodeCall for FinishGrant {
     const METHOD: &str = "admission.finish_grant";
     type Reply = ();
+}
+
+/// Asks of which sets a node reaches no write quorum. It probes these, and those that it suspects.
+#[derive(Serialize, Deserialize)]
+pub struct ListUnreachableSets(pub BTreeSet<SetId>);
+
+impl NodeCall for ListUnreachableSets {
+    const METHOD: &str = "admission.list_unreachable_sets";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = BTreeSet<SetId>;
 }

@@ -129,6 +129,8 @@ pub struct NodeStatus {
     pub disks: Vec<DiskStatus>,
     /// Its other disks. Empty if the node did not answer.
     pub spares: Vec<SpareStatus>,
+    /// The nodes that it has failed to call.
+    pub unreachable_nodes: Vec<String>,
     /// How far the node's wall clock is ahead of its peers', if they differ by over a minute.
     pub clock_offset_seconds: Option<i64>,
     /// The largest lead or lag of the wall clocks against the counted time of one of its sets.

@@ -66,6 +66,12 @@ impl ConnectionSlots {
         gauge!("barrow_s3_connections").increment(1);
         Some(slot)
     }
+
+    pub fn close_idle_connections(&self) {
+        std::mem::take(&mut self.idle.lock().evictions)
+            .values()
+            .for_each(CancellationToken::cancel);
+    }
 }
 
 impl Slot {

@@ -173,6 +173,30 @@ impl SetClient {
         }
     }
 
+    /// Returns whether a recent request has found no write quorum. Unlike
+    /// [`Self::check_known_quorum`], it does not count as a use of the set.
+    pub(crate) fn has_failed_recently(&self) -> bool {
+        let (observations, now) = (self.lock_observations(), Instant::now());
+        let failed = observations.find_members(Condition::Refusing, now)
+            | observations.find_members(Condition::Unresponsive, now);
+        (!failed).len() < WRITE_QUORUM
+            && observations.used_at.is_some_and(|time| now < time + RETENTION)
+    }
+
+    /// Returns the members that were slow or failed when they were last seen, however long ago.
+    pub fn count_impaired_members(&self) -> usize {
+        let observations = self.lock_observations();
+        observations.members.iter().filter(|member| member.condition != Condition::Healthy).count()
+    }
+
+    /// Returns the free share of the set by the members' last reports, or 1 if none has answered.
+    pub fn get_known_free_fraction(&self) -> f64 {
+        let observations = self.lock_observations();
+        let mut fractions = observations.members.map(|member| member.free_fraction.unwrap_or(1.0));
+        fractions.sort_by(f64::total_cmp);
+        fractions[MAX_FULL_DISKS]
+    }
+
     /// Asks all members, and fails unless a write quorum of them serves.
     pub async fn check_write_quorum(&self) -> Result<(), StoreError> {
         let serving = self.call_members(MemberSet::ALL, &Ping).filter(|(_, reply)| {
@@ -188,9 +212,7 @@ impl SetClient {
     /// Returns whether the members last reported that under `fraction` of the set is free. It does
     /// no I/O, and a set that has never answered counts as empty.
     pub fn is_free_fraction_below(&self, fraction: f64) -> bool {
-        let observations = self.lock_observations();
-        let fractions = observations.members.iter().filter_map(|member| member.free_fraction);
-        fractions.filter(|&free_fraction| free_fraction < fraction).count() > MAX_FULL_DISKS
+        self.get_known_free_fraction() < fraction
     }
 
     /// Returns the last reports of those of `members` that lacked ample space.

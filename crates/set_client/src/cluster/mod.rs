@@ -1,5 +1,6 @@
 //! One node's view of the cluster: the map, and a client for each set.
 
+mod broken_links;
 mod growth;
 pub(crate) mod isolation;
 mod moves;

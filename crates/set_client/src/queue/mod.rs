@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::client::SetClient;
-use crate::error::CallError;
 use crate::health::selection::SetLoad;
 
 /// Below this write delay, the order of bodies does not matter.
@@ -143,7 +142,7 @@ impl SetClient {
                 // The caller is about to refuse the request.
                 _ if Instant::now() >= waiter.deadline => pending().await,
                 Ok(QueueOutcome::Dropped) => {}
-                Err(CallError::Rpc(_)) if host != call.gateway => liveness.record_silence(host),
+                Err(_) if liveness.is_silent(host) => {}
                 _ => refusing_hosts.push(host),
             }
             mark_rare_branch!("a body queues on another host");

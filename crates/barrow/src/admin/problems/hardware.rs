@@ -34,6 +34,7 @@ pub fn list_hardware_problems(
             continue;
         }
         problems.extend(find_node_problem(node, gateways, rpc_addresses.get(&node.name)));
+        problems.extend(find_link_problem(node, &cluster.nodes, gateways));
         problems.extend(find_restart_problem(node));
         problems.extend(
             node.workers.iter().filter_map(|worker| find_worker_problem(&node.name, worker)),
@@ -65,6 +66,27 @@ pub fn list_hardware_problems(
         problems.extend(list_worker_problems(disk).map(|problem| Problem { set, ..problem }));
     }
     problems
+}
+
+/// A peer that has stopped, or that most nodes cannot call, is a problem of its own.
+fn find_link_problem(
+    node: &NodeStatus,
+    nodes: &[NodeStatus],
+    gateways: &[GatewayStatus],
+) -> Option<Problem> {
+    let is_reachable_for_others = |name: &&String| {
+        let failing_count =
+            nodes.iter().filter(|other| other.unreachable_nodes.contains(name)).count();
+        nodes.iter().any(|peer| peer.name == **name && peer.error.is_none())
+            || gateways.iter().any(|gateway| gateway.node == **name)
+                && 2 * failing_count < nodes.len()
+    };
+    let peers = node.unreachable_nodes.iter().filter(is_reachable_for_others);
+    let peers = Vec::from_iter(peers.map(String::as_str));
+    let cause = format!("it cannot call {}", peers.join(", "));
+    let next_step = "Check the network and the firewalls between these nodes, and their addresses \
+                     in this node's file.";
+    (!peers.is_empty()).then(|| Problem::new(Warning, &node.name, "broken link", cause, next_step))
 }
 
 /// `rpc_address` is `None` if this machine's configuration lacks the node.
