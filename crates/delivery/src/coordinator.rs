@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::RemoteHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::dispatcher::Delivery;
+use crate::dispatcher::{Delivery, Predecessor};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// A node without targets can only drop the queues whose rules have been removed.
@@ -136,7 +136,7 @@ impl Delivery {
         let (register, target) = (RegisterId::for_key(&indexed.key), indexed.target.clone());
         let key = self.locate_on_set(&indexed.key, replica.set.clone());
         if self.is_running(&IsDeliveryRunning { register, target: target.clone() })
-            || !self.is_abandoned(&key, &indexed).await
+            || self.check_abandoned(&key, &indexed).await.is_none()
         {
             return false;
         }
@@ -150,37 +150,43 @@ impl Delivery {
             let found = queues.find(|(_, indexed)| indexed.target == target);
             drop(queues);
             if let Some((queue, indexed)) = found
-                && delivery.is_abandoned(&key, &indexed).await
+                && let Some(predecessor) = delivery.check_abandoned(&key, &indexed).await
             {
                 mark_rare_branch!("a coordinator resumes a queue of an outbox");
-                delivery.run_queue(&key, queue, true, registration, slot).await;
+                delivery.run_queue(&key, queue, predecessor, registration, slot).await;
             }
         });
         true
     }
 
-    async fn is_abandoned(&self, key: &LocatedKey, queue: &IndexedQueue) -> bool {
+    /// Like [`Self::find_predecessor`], but also returns `None` for a gateway's new queue.
+    async fn check_abandoned(&self, key: &LocatedKey, queue: &IndexedQueue) -> Option<Predecessor> {
         let age = queue.since.get_distance(self.gateway.environment.get_timestamp());
-        (queue.summary.node.is_none() || age >= MIN_QUEUE_AGE)
-            && !self.is_running_elsewhere(key, &queue.target, queue.summary.node).await
+        if queue.summary.node.is_some() && age < MIN_QUEUE_AGE {
+            return None;
+        }
+        self.find_predecessor(key, &queue.target, queue.summary.node).await
     }
 
-    /// Returns whether `node` is another node, and confirms that it runs the queue.
-    pub(crate) async fn is_running_elsewhere(
+    /// Asks `node`, which the queue names, unless that is this one. Returns `None` if it runs the queue.
+    pub(crate) async fn find_predecessor(
         &self,
         key: &LocatedKey,
         target: &DeliveryTarget,
         node: Option<NodeId>,
-    ) -> bool {
+    ) -> Option<Predecessor> {
         let cluster = &self.gateway.cluster;
-        let Some(node) = node.filter(|&node| node != cluster.node) else { return false };
+        let Some(node) = node.filter(|&node| node != cluster.node) else {
+            return Some(Predecessor::Stopped);
+        };
         if self.silent_nodes.lock().get(&node).is_some_and(|it| it.elapsed() < SILENCE_LIFETIME) {
-            return false;
+            return Some(Predecessor::Silent);
         }
         let call = IsDeliveryRunning { register: key.register, target: target.clone() };
-        cluster.call_node(node, &call).await.unwrap_or_else(|_| {
+        let Ok(is_running) = cluster.call_node(node, &call).await else {
             self.silent_nodes.lock().insert(node, Instant::now());
-            false
-        })
+            return Some(Predecessor::Silent);
+        };
+        (!is_running).then_some(Predecessor::Stopped)
     }
 }

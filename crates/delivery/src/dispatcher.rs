@@ -26,6 +26,9 @@ const MAX_REGISTERED_QUEUES: Limit<usize> = Limit::new(4096, 3);
 const QUICK_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(500)];
 /// No node starts a queue again for this long after its last attempt has failed.
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
+/// A remote is assumed to apply or drop a write within this time after its last byte. No attempt on a
+/// queue of copies starts earlier than that after one whose write may be in flight.
+pub(crate) const SETTLING_DELAY: Duration = Duration::from_secs(10);
 /// A target is down for this node once this many queues in a row have failed.
 const MAX_CONSECUTIVE_FAILURES: u32 = 4;
 /// Outlasts the timeout of a request and the pause before the next.
@@ -39,6 +42,18 @@ pub struct Delivery {
     /// When each node last failed to say whether it runs a queue.
     pub(crate) silent_nodes: Mutex<BTreeMap<NodeId, Instant>>,
     states: Mutex<BTreeMap<TargetName, TargetState>>,
+    started_at: Instant,
+}
+
+/// What can have preceded an attempt on a queue.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Predecessor {
+    /// This node has just created the queue.
+    None,
+    /// Every earlier attempt has ended, and its writes have settled.
+    Stopped,
+    /// The node of an earlier attempt does not answer, and may still be running it.
+    Silent,
 }
 
 /// What this node knows of one target.
@@ -75,6 +90,7 @@ impl Delivery {
             part_tasks: PartTasks::default(),
             silent_nodes: Mutex::default(),
             states: Mutex::default(),
+            started_at: Instant::now(),
         }
     }
 
@@ -100,13 +116,16 @@ impl Delivery {
             self.gateway.environment.spawn_task(async move {
                 let slot = delivery.acquire_slot(&registration.queue.target).await;
                 let key = delivery.locate_on_set(&key, delivery.gateway.cluster.get_set(set));
-                delivery.run_queue(&key, queue, false, registration, slot).await;
+                delivery.run_queue(&key, queue, Predecessor::None, registration, slot).await;
             });
         }
     }
 
+    /// Also returns true while the writes of this node's previous process may be in flight.
     pub fn is_running(&self, queue: &IsDeliveryRunning) -> bool {
-        self.change_state(&queue.target, |state| state.registered.contains_key(queue))
+        let is_remote = matches!(queue.target, DeliveryTarget::Remote(_));
+        (is_remote && self.started_at.elapsed() < SETTLING_DELAY)
+            || self.change_state(&queue.target, |state| state.registered.contains_key(queue))
     }
 
     /// Returns the last failure of each target, unless it is old or its key has succeeded since.
@@ -147,20 +166,20 @@ impl Delivery {
         self.change_state(target, |state| state.consecutive_failures >= MAX_CONSECUTIVE_FAILURES)
     }
 
-    /// Delivers `queue` until it is empty or keeps failing. `is_resumed` is false only if no other
-    /// attempt can have preceded this one.
+    /// Delivers `queue` until it is empty or keeps failing.
     pub(crate) async fn run_queue(
         &self,
         key: &LocatedKey,
         queue: OutboxQueue,
-        is_resumed: bool,
+        predecessor: Predecessor,
         registration: Registration,
         slot: OwnedSemaphorePermit,
     ) {
+        use DeliveryError::{ClaimLost, Unsettled};
         let target = &registration.queue.target;
-        let mut result = self.attempt_queue(key, queue, is_resumed).await;
+        let mut result = self.attempt_queue(key, queue, predecessor).await;
         for delay in QUICK_RETRY_DELAYS {
-            if matches!(result, Ok(()) | Err(DeliveryError::ClaimLost))
+            if matches!(result, Ok(()) | Err(ClaimLost | Unsettled(_)))
                 || self.is_target_down(target)
             {
                 break;
@@ -169,33 +188,34 @@ impl Delivery {
             result = self.repeat_queue(key, target).await;
         }
         drop(slot);
-        let error = result.err().filter(|error| !matches!(error, DeliveryError::ClaimLost));
+        let error = result.err().filter(|error| !matches!(error, ClaimLost));
         self.record_result(target, &key.name, error.as_ref());
-        if error.is_some() {
-            sleep(FAILURE_DELAY).await;
+        if let Some(error) = error {
+            sleep(if matches!(error, Unsettled(_)) { SETTLING_DELAY } else { FAILURE_DELAY }).await;
         }
     }
 
     async fn repeat_queue(&self, key: &LocatedKey, target: &DeliveryTarget) -> DeliveryResult<()> {
         let record = key.read_durable_record().await?;
-        match record.list_queues().find(|queue| queue.get_target() == *target) {
-            Some(queue) if !self.is_running_elsewhere(key, target, queue.find_node()).await => {
-                self.attempt_queue(key, queue, true).await
-            }
-            _ => Ok(()),
+        let queue = record.list_queues().find(|queue| queue.get_target() == *target);
+        if let Some(queue) = queue
+            && let Some(predecessor) = self.find_predecessor(key, target, queue.find_node()).await
+        {
+            return self.attempt_queue(key, queue, predecessor).await;
         }
+        Ok(())
     }
 
     async fn attempt_queue(
         &self,
         key: &LocatedKey,
         queue: OutboxQueue,
-        is_resumed: bool,
+        predecessor: Predecessor,
     ) -> DeliveryResult<()> {
         match queue {
             OutboxQueue::Events(name, queue) => self.deliver_events(key, &name, queue.events).await,
             OutboxQueue::Copies(destination, queue) => {
-                Box::pin(self.copy_versions(key, &destination, queue, is_resumed)).await
+                Box::pin(self.copy_versions(key, &destination, queue, predecessor)).await
             }
         }
     }

@@ -23,6 +23,9 @@ pub enum DeliveryError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Target(#[from] TargetError),
+    /// A write that must not overtake a later one has failed, and may still take effect.
+    #[error(transparent)]
+    Unsettled(TargetError),
     /// The configuration of this node lacks the target, or does not permit the bucket.
     #[error("{0}")]
     Unconfigured(String),
@@ -31,4 +34,14 @@ pub enum DeliveryError {
     Mismatch(String),
     #[error("another node has taken over the queue")]
     ClaimLost,
+}
+
+impl DeliveryError {
+    /// A remote that throttles a write has not applied it.
+    pub(crate) fn from_write(error: TargetError) -> Self {
+        match error {
+            TargetError::Throttled(_) => Self::Target(error),
+            _ => Self::Unsettled(error),
+        }
+    }
 }

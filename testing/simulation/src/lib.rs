@@ -6,7 +6,7 @@
 //!
 //! | Module | Job | To extend it |
 //! |---|---|---|
-//! | `world` | Processes, drives and network | Add a cluster shape or setting to `parameters.rs` |
+//! | `world` | Processes, drives, network, a webhook and a remote | Add a cluster shape or setting to `parameters.rs` |
 //! | `operations` | What clients and the operator do | Write a function, and list it in `OPERATIONS` |
 //! | `faults` | What goes wrong meanwhile | Write a function, and list it in `FAULTS` |
 //! | `client` | Connections, retries and late duplicates | |

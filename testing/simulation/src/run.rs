@@ -33,6 +33,9 @@ use crate::model::Key;
 use crate::moves::check_moves;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
+use crate::operations::delivery::{
+    add_notification_rule, remove_delivery_rules, replicate_new_versions,
+};
 use crate::operations::expiry::start_and_stop_expiry;
 use crate::operations::membership::{expand_cluster, race_with_expansion, upgrade_nodes};
 use crate::operations::put::put_object;
@@ -119,6 +122,8 @@ async fn run_phases(workload: &Workload<'_>, seed: u64) -> Result<()> {
         objects = check_convergence(workload).await?;
         workload.check_replies()?;
     }
+    // The final checks expect expiries at once, and count the writes and reads of drives.
+    remove_delivery_rules(workload).await?;
     match is_survivor_seed {
         true => check_eight_survivors(workload, &objects).await?,
         false if seed >= FIRST_MOVE_SEED => Box::pin(check_moves(workload)).await?,
@@ -189,6 +194,9 @@ pub async fn prepare_cluster(workload: &Workload<'_>) -> Result<()> {
 /// Most configurable buckets start with versioning, and some with object lock or a rule.
 async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let random = &workload.world.random;
+    if random.generate_bool(0.3) {
+        add_notification_rule(workload, &key.bucket).await?;
+    }
     if !key.bucket.is_configurable {
         return Ok(());
     }
@@ -200,6 +208,9 @@ async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
         change_setting(workload, &key.bucket, Setting::IsVersioningEnabled(true)).await?;
         if random.generate_bool(0.6) {
             change_object_lock(workload, key).await?;
+        }
+        if random.generate_bool(0.4) {
+            replicate_new_versions(workload, &key.bucket).await?;
         }
     }
     // Beside other clients, some rule or deletion explains nearly every expiry.
@@ -242,6 +253,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     tracing::info!(?window, "a round begins");
     world.has_unreliable_clients.set(true);
     world.favoured_node.set(world.random.generate_bool(0.2).then(|| world.choose_node()));
+    world.targets.set_failure_rate(world.random.choose_item(&[0.0, 0.05, 0.3, 1.0]));
     if fault_level > 0 {
         world.stall_rate.set(world.random.choose_item(&[0.0, 0.05, 0.3]));
         world.has_had_faults.update(|it| it || world.stall_rate.get() > 0.0);
@@ -249,6 +261,7 @@ async fn run_round(workload: &Workload<'_>, mix: &OperationMix) -> Result<()> {
     futures::try_join!(mix.run_clients(workload, window), faults, preemptions, membership_changes)?;
     world.has_unreliable_clients.set(false);
     world.stall_rate.set(0.0);
+    world.targets.set_failure_rate(0.0);
     world.favoured_node.set(None);
     tracing::info!("the faults have ended");
     Ok(())

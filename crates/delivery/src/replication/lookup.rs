@@ -5,8 +5,8 @@ use std::sync::Arc;
 use barrow_protocol::records::Version;
 use barrow_types::ObjectKey;
 
-use crate::error::TargetResult;
-use crate::targets::{Remote, RemoteObject, RemoteTarget};
+use crate::error::{DeliveryError, DeliveryResult, TargetResult};
+use crate::targets::{Remote, RemoteBucket, RemoteObject, RemoteTarget};
 
 /// One key at a destination, and what is known of its versions.
 pub(super) struct CopyFinder {
@@ -42,6 +42,12 @@ impl CopyFinder {
 
     pub fn get_client(&self) -> &dyn Remote {
         &*self.remote.client
+    }
+
+    pub async fn check_versioning(&self) -> DeliveryResult<RemoteBucket> {
+        let bucket = self.get_client().read_bucket(&self.key.bucket).await?;
+        let reason = "the remote bucket does not have versioning enabled";
+        if bucket.has_versioning { Ok(bucket) } else { Err(DeliveryError::Mismatch(reason.into())) }
     }
 
     pub async fn find_current(&self) -> TargetResult<Option<RemoteObject>> {

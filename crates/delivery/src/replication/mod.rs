@@ -4,8 +4,10 @@
 //!
 //! - Each copy records the id of its source, and every attempt first looks for that (`lookup`).
 //! - A multipart copy uses one remote upload, whose id is in the key's record (`multipart`).
-//! - A PutObject or a delete marker is conditional on the remote object that the worker saw while it
-//!   still had the queue's claim (`object`).
+//! - A PutObject or a delete marker is conditional on the remote object that the worker saw, and
+//!   its last byte is sent only while the worker has the queue's claim (`object`).
+//! - A later state of the remote can meet that condition again. A worker therefore waits for
+//!   [`SETTLING_DELAY`] after any attempt whose write may be in flight.
 //!
 //! A version is complete once its copy has been read back (`verification`).
 
@@ -26,10 +28,11 @@ use barrow_protocol::records::{
     QueueClaim, RemoteUpload, ReplicationRule, Version, VersionLabel,
 };
 use barrow_types::{Limit, ObjectKey, Timestamp};
+use tokio::time::{Instant, sleep};
 
 use self::lookup::CopyFinder;
 pub(crate) use self::part_tasks::PartTasks;
-use crate::dispatcher::Delivery;
+use crate::dispatcher::{Delivery, Predecessor, SETTLING_DELAY};
 use crate::error::{DeliveryError, DeliveryResult};
 use crate::targets::RemoteTarget;
 
@@ -58,9 +61,10 @@ impl Delivery {
         key: &LocatedKey,
         destination: &Destination,
         queue: CopyQueue,
-        is_resumed: bool,
+        predecessor: Predecessor,
     ) -> DeliveryResult<()> {
-        let mut rules = self.read_rules(key, destination).await?;
+        let is_resumed = predecessor != Predecessor::None;
+        let rules = self.read_rules(key, destination).await?;
         let mut finder = None;
         if !rules.is_empty() {
             let created = self.create_finder(&key.name, destination)?;
@@ -70,7 +74,13 @@ impl Delivery {
             }
             finder = Some(created);
         }
-        let claim = self.claim_queue(key, destination, queue.claim).await?;
+        let claim = match queue.claim.filter(|_| !is_resumed) {
+            Some(claim) => claim,
+            None => self.claim_queue(key, destination, queue.claim).await?,
+        };
+        if predecessor == Predecessor::Silent {
+            sleep(SETTLING_DELAY).await;
+        }
         let mut run = QueueRun {
             delivery: self,
             key,
@@ -81,17 +91,11 @@ impl Delivery {
             is_resumed,
             deferred_error: None,
         };
-        while run.run_pass(&rules).await? {
-            if let Some(error) = run.deferred_error {
-                return Err(error);
-            }
-            let has_rules = !rules.is_empty();
-            rules = self.read_rules(key, destination).await?;
-            if rules.is_empty() == has_rules {
-                return Ok(());
-            }
+        let result = run.run_passes(rules).await;
+        if let Err(error) = result {
+            run.defer_error(error);
         }
-        Ok(())
+        run.deferred_error.map_or(Ok(()), Err)
     }
 
     /// Returns the bucket's rules for `destination`. Queued versions are copied while there is any,
@@ -125,15 +129,23 @@ impl Delivery {
         previous: Option<QueueClaim>,
     ) -> DeliveryResult<QueueClaim> {
         let node = self.gateway.cluster.node;
-        if let Some(claim) = previous.filter(|claim| claim.node == node) {
-            return Ok(claim);
-        }
         let claim = |record: &mut KeyRecord| record.claim_copy_queue(destination, previous, node);
         key.change_record(claim).await?.ok_or(DeliveryError::ClaimLost)
     }
 }
 
 impl QueueRun<'_> {
+    /// Ends with the queue, after a deferred error, or once the destination has gained or lost its rules.
+    async fn run_passes(&mut self, mut rules: Vec<ReplicationRule>) -> DeliveryResult<()> {
+        while rules.is_empty() == self.finder.is_none()
+            && self.run_pass(&rules).await?
+            && self.deferred_error.is_none()
+        {
+            rules = self.delivery.read_rules(self.key, self.destination).await?;
+        }
+        Ok(())
+    }
+
     /// Copies the versions that are pending now. Returns whether the queue still exists.
     async fn run_pass(&mut self, rules: &[ReplicationRule]) -> DeliveryResult<bool> {
         let (gateway, key) = (&self.delivery.gateway, self.key);
@@ -178,7 +190,7 @@ impl QueueRun<'_> {
             let Some(pending) = version.find_pending_copy(self.destination) else { continue };
             let result = match self.copy_version(&version, pending).await {
                 Err(error @ DeliveryError::Store(StoreError::ObjectLost { .. })) => {
-                    self.deferred_error = Some(error);
+                    self.defer_error(error);
                     continue;
                 }
                 result => result?,
@@ -213,6 +225,13 @@ impl QueueRun<'_> {
         Ok(CopyResult { version, number: pending.number, outcome, is_remote_current })
     }
 
+    /// Keeps the first unsettled write, because that decides when the next attempt may start.
+    fn defer_error(&mut self, error: DeliveryError) {
+        if !matches!(self.deferred_error, Some(DeliveryError::Unsettled(_))) {
+            self.deferred_error = Some(error);
+        }
+    }
+
     /// Has no effect after a deferred error, whose version is still pending. Returns whether the queue
     /// still exists.
     async fn advance_queue(
@@ -241,10 +260,18 @@ impl QueueRun<'_> {
         Ok(Some(queue.clone()))
     }
 
-    /// Succeeds if no other node has claimed the queue before this call.
-    async fn confirm_claim(&self) -> DeliveryResult<()> {
-        let record = self.key.read_record().await?;
-        let claim = record.find_copy_queue(self.destination).and_then(|queue| queue.claim);
-        if claim == Some(self.claim) { Ok(()) } else { Err(DeliveryError::ClaimLost) }
+    /// Succeeds if no other node had claimed the queue shortly before the result is ready.
+    fn confirm_claim(&self) -> impl Future<Output = DeliveryResult<()>> + Send + use<> {
+        let (key, destination, expected) = (self.key.clone(), self.destination.clone(), self.claim);
+        async move {
+            let started_at = Instant::now();
+            let record = key.read_record().await?;
+            match record.find_copy_queue(&destination).and_then(|queue| queue.claim) {
+                claim if claim != Some(expected) => Err(DeliveryError::ClaimLost),
+                // This process may have been paused since the disks answered.
+                _ if started_at.elapsed() > SETTLING_DELAY / 4 => Err(StoreError::Timeout.into()),
+                _ => Ok(()),
+            }
+        }
     }
 }

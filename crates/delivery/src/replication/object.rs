@@ -1,13 +1,14 @@
 //! Sends one version, unless the destination has it.
 
-use std::time::Duration;
-
+use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CopyOutcome, CopyReason, SOURCE_DATE_HEADER, SOURCE_VERSION_HEADER, Version,
 };
-use barrow_set_client::PartCheck;
+use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::{ObjectInfo, Timestamp, mark_rare_branch};
-use tokio::time::sleep;
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use super::QueueRun;
 use super::lookup::CopyFinder;
@@ -18,8 +19,6 @@ use crate::targets::RemoteObject;
 
 /// A smaller object does not wait behind the parts of masters for one of the node's transfers.
 const MIN_LIMITED_SIZE: u64 = 1 << 20;
-/// How long an earlier attempt's PutObject gets to take effect, if no condition can exclude it.
-const SETTLING_DELAY: Duration = Duration::from_secs(10);
 
 /// The result of a search for a copy.
 enum Lookup {
@@ -45,7 +44,7 @@ impl QueueRun<'_> {
             Ok(()) => CopyOutcome::Verified { remote_id: Some(remote_id) },
             Err(DeliveryError::ClaimLost) => return Err(DeliveryError::ClaimLost),
             Err(error) => {
-                self.deferred_error = Some(error);
+                self.defer_error(error);
                 CopyOutcome::Unverified { remote_id }
             }
         };
@@ -55,8 +54,11 @@ impl QueueRun<'_> {
     /// A key without a current object needs no marker, which also makes a repetition harmless.
     async fn send_delete_marker(&self, finder: &CopyFinder) -> DeliveryResult<()> {
         if let Some(current) = finder.find_current().await? {
+            // Without versioning, the request would delete the object for good.
+            finder.check_versioning().await?;
             self.confirm_claim().await?;
-            finder.get_client().add_delete_marker(&finder.key, &current).await?;
+            let result = finder.get_client().add_delete_marker(&finder.key, &current).await;
+            result.map_err(DeliveryError::from_write)?;
         }
         Ok(())
     }
@@ -68,7 +70,7 @@ impl QueueRun<'_> {
         object: &ObjectInfo,
         reason: CopyReason,
     ) -> DeliveryResult<(RemoteObject, bool)> {
-        let (mut has_sent, mut has_settled) = (false, !self.is_resumed);
+        let mut has_sent = false;
         loop {
             let current = match self.find_copy(finder, version, reason, has_sent).await? {
                 Lookup::Found { copy, is_current } => return Ok((copy, is_current)),
@@ -80,13 +82,8 @@ impl QueueRun<'_> {
             };
             let copy =
                 describe_copy(version, object, self.delivery.gateway.environment.get_timestamp());
-            let has_same_etag =
-                current.as_ref().is_some_and(|it| it.etag == object.etag.to_string());
             if object.etag.part_count.is_some() {
                 has_sent = self.send_multipart(finder, version, &copy).await?;
-            } else if has_same_etag && !has_settled {
-                sleep(SETTLING_DELAY).await;
-                has_settled = true;
             } else {
                 self.send_whole(finder, &copy, current.as_ref()).await?;
                 has_sent = true;
@@ -138,10 +135,31 @@ impl QueueRun<'_> {
         };
         // The remote compares the body with its MD5.
         let body = set.read_object(register, copy, 0..copy.size, PartCheck::CrcOnly).await?;
-        self.confirm_claim().await?;
-        finder.get_client().put_object(&finder.key, copy, replaced, body).await?;
+        let body = self.confirm_before_last_byte(body, copy.size).await?;
+        let result = finder.get_client().put_object(&finder.key, copy, replaced, body).await;
+        result.map_err(DeliveryError::from_write)?;
         count_sent_bytes(self.destination, copy.size);
         Ok(())
+    }
+
+    /// Returns `body`, which has `size` bytes, but fails instead of its last chunk if the queue has
+    /// another claim by then.
+    async fn confirm_before_last_byte(
+        &self,
+        body: ObjectStream,
+        size: u64,
+    ) -> DeliveryResult<ObjectStream> {
+        if size == 0 {
+            return self.confirm_claim().await.map(|()| body);
+        }
+        let (mut confirmation, mut remaining) = (Some(self.confirm_claim().boxed()), size);
+        let confirm_chunk = move |chunk: Bytes| {
+            remaining -= chunk.len() as u64;
+            let confirmation = OptionFuture::from(confirmation.take_if(|_| remaining == 0));
+            confirmation
+                .map(|result| result.transpose().or(Err(StoreError::Contended)).map(|_| chunk))
+        };
+        Ok(body.and_then(confirm_chunk).boxed())
     }
 }
 

@@ -22,11 +22,8 @@ impl Delivery {
         let (client, key) = (finder.get_client(), &finder.key);
         let refuse = |defect| Err(DeliveryError::Mismatch(format!("the remote bucket {defect}")));
 
-        let (remote, needs_lock) =
-            (client.read_bucket(&key.bucket).await?, bucket.settings.object_lock.is_some());
-        if !remote.has_versioning {
-            return refuse("does not have versioning enabled");
-        }
+        let remote = finder.check_versioning().await?;
+        let needs_lock = bucket.settings.object_lock.is_some();
         if needs_lock && !remote.has_object_lock {
             return refuse("does not have object lock, which this bucket has");
         }

@@ -19,10 +19,8 @@ impl QueueRun<'_> {
     ) -> DeliveryResult<()> {
         let Some(object) = &version.object else { return Ok(()) };
         let (client, key) = (finder.get_client(), &finder.key);
-        if copy.id == "null" && !client.read_bucket(&key.bucket).await?.has_versioning {
-            let reason =
-                format!("the remote bucket {} does not have versioning enabled", key.bucket);
-            return Err(DeliveryError::Mismatch(reason));
+        if copy.id == "null" {
+            finder.check_versioning().await?;
         }
         if let Some(name) = find_content_difference(object, &copy) {
             return Err(create_mismatch(&copy, name));
@@ -38,7 +36,10 @@ impl QueueRun<'_> {
         }
         self.confirm_claim().await?;
         for change in &changes {
-            client.change_attributes(key, &copy.id, change).await?;
+            client
+                .change_attributes(key, &copy.id, change)
+                .await
+                .map_err(DeliveryError::from_write)?;
         }
         let changed =
             finder.find_by_id(&copy.id).await?.ok_or_else(|| create_mismatch(&copy, "id"))?;

@@ -224,12 +224,6 @@ impl Remote for HttpRemote {
         key: &ObjectKey,
         replaced: &RemoteObject,
     ) -> TargetResult<()> {
-        // Without versioning, the request would delete the object for good.
-        if !self.read_bucket(&key.bucket).await?.has_versioning {
-            let reason =
-                format!("the remote bucket {} does not have versioning enabled", key.bucket);
-            return Err(TargetError::Failed(reason));
-        }
         let request = create_request(Method::DELETE, key)
             .with_header("if-match", format!("\"{}\"", replaced.etag));
         self.send_request("DeleteObject", &request).await.map(drop)

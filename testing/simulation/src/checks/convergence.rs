@@ -10,6 +10,7 @@ use barrow_types::{MemberSet, ObjectData, ObjectInfo, ObjectKey, VersionId, mark
 use futures::future::try_join_all;
 
 use super::cluster_records::check_cluster_records;
+use super::deliveries::check_deliveries;
 use super::files::check_files;
 use super::lost_objects::FileCopies;
 use super::open_uploads::abort_repaired_uploads;
@@ -62,6 +63,7 @@ pub async fn check_convergence<'a>(workload: &'a Workload<'_>) -> Result<Vec<Sto
         for object in &objects {
             progress = progress.and(delete_if_reported_lost(workload, object).await?);
         }
+        progress = progress.and(check_deliveries(workload, &objects).await?);
         let progress =
             progress.and_then(|()| check_steady_state(workload, &objects)).and_then(|()| {
                 let is_healthy = status.as_ref().is_some_and(|it| it.health == Health::Healthy);

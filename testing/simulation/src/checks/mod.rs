@@ -4,6 +4,7 @@ pub mod addressing;
 pub mod cluster_records;
 pub mod convergence;
 pub mod damaged_stripes;
+pub mod deliveries;
 pub mod expiry;
 pub mod failed_syncs;
 pub mod files;

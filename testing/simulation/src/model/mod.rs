@@ -36,6 +36,12 @@ pub struct Bucket {
     pub is_configurable: bool,
     /// Whether clients delete it and create it again.
     pub is_deletable: bool,
+    /// Whether it has had a notification rule since before its first write.
+    pub has_all_events: Cell<bool>,
+    /// Whether a client has ever tried to change its notification or replication rules.
+    pub has_had_delivery_rules: Cell<bool>,
+    /// Whether a rule may have copied an older version of a key after a newer one.
+    pub may_reorder_copies: Cell<bool>,
     pub invocations: Invocations,
     pub log: RefCell<BucketLog>,
 }

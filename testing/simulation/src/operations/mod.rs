@@ -8,6 +8,7 @@ pub mod buckets;
 pub mod cold_starts;
 pub mod created_keys;
 pub mod delete;
+pub mod delivery;
 pub mod expiry;
 pub mod get;
 pub mod list;
@@ -144,6 +145,20 @@ const OPERATIONS: &[Group] = &[
             2 ANY created_keys::use_created_keys,
             2 ANY created_keys::rotate_cluster_secret,
             2 ANY put::put_object,
+        ],
+    },
+    Group {
+        favoured_faults: &["processes", "network::isolate"],
+        operations: list_operations![
+            2 CONFIGURABLE delivery::replicate_existing_versions,
+            1 CONFIGURABLE delivery::interrupt_replication,
+            6 CONFIGURABLE put::put_object,
+            4 CONFIGURABLE upload::upload_master,
+            1 CONFIGURABLE upload::copies::copy_object,
+            2 CONFIGURABLE delete::delete_object,
+            1 CONFIGURABLE delete::delete_any_version,
+            2 CONFIGURABLE attributes::change_lock,
+            3 CONFIGURABLE attributes::change_tags,
         ],
     },
     Group {

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    BucketRecord, BucketSettings, DefaultRetention, Expiration, LifecycleRule, ObjectLockSettings,
-    RetentionPeriod, VersioningStatus,
+    BucketRecord, BucketSettings, DefaultRetention, Expiration, LifecycleRule, NotificationRule,
+    ObjectLockSettings, ReplicationRule, RetentionPeriod, VersioningStatus,
 };
+use barrow_types::version::Feature;
 use barrow_types::{RegisterId, RetentionMode};
 
 use super::attributes::generate_tags;
@@ -26,6 +27,8 @@ pub enum Setting {
     ObjectLock(ObjectLockSettings),
     Rules(Vec<LifecycleRule>),
     Tags(BTreeMap<String, String>),
+    Notifications(Vec<NotificationRule>),
+    Replication(Vec<ReplicationRule>),
 }
 
 pub async fn change_versioning(workload: &Workload<'_>, key: &Key) -> Result<Option<()>> {
@@ -110,12 +113,20 @@ pub async fn change_setting(
 ) -> Result<Option<()>> {
     let (name, sent_setting) = (bucket.name.clone(), setting.clone());
     let send = move |connection: Connection, invocation| async move {
+        let has_delivery = connection.node.cluster.versions.has_feature(Feature::DELIVERY);
         let change = |settings: &mut BucketSettings| {
             match sent_setting.clone() {
                 Setting::IsVersioningEnabled(is_enabled) => settings.set_versioning(is_enabled)?,
                 Setting::ObjectLock(lock) => settings.set_object_lock(lock)?,
                 Setting::Rules(rules) => settings.lifecycle = rules,
                 Setting::Tags(tags) => settings.tags = tags,
+                Setting::Notifications(_) | Setting::Replication(_) if !has_delivery => {}
+                Setting::Notifications(rules) => {
+                    settings.change_delivery_rules(|it| it.notifications = rules)?
+                }
+                Setting::Replication(rules) => {
+                    settings.change_delivery_rules(|it| it.replication = rules)?
+                }
             }
             Ok(())
         };
@@ -135,6 +146,8 @@ pub async fn change_setting(
             Setting::ObjectLock(lock) => log.object_lock.record_write(interval, Some(lock)),
             Setting::Rules(rules) => log.rules.record_write(interval, rules),
             Setting::Tags(tags) => log.tags.record_write(interval, tags),
+            // `check_deliveries` reads the rules that have remained.
+            Setting::Notifications(_) | Setting::Replication(_) => {}
         }
     }
     match reply.result {

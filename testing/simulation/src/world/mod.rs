@@ -14,6 +14,7 @@ mod parameters;
 mod process;
 mod publications;
 mod random;
+mod targets;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,7 @@ pub use parameters::Layout;
 pub use parameters::Parameters;
 pub use process::{INITIAL_UNIX_TIME_MS, Process};
 pub use random::Random;
+pub use targets::{REMOTE_NAME, RemoteVersion, SimulatedTargets, WEBHOOK_NAME};
 
 /// With the small value, large shards are written in the smallest extents.
 const DISK_MEMORY_BYTES: Limit<u64> = Limit::new(4 << 30, 64 << 20);
@@ -60,6 +62,7 @@ pub struct World {
     pub random: Random,
     pub parameters: Parameters,
     pub network: Arc<Network>,
+    pub targets: SimulatedTargets,
     /// Includes the nodes of an expansion that has not begun.
     pub nodes: Vec<NodeId>,
     /// Indexed by set id. Includes the sets of an expansion that has not begun.
@@ -130,6 +133,7 @@ impl World {
             dead_nodes: RefCell::default(),
             membership: watch::Sender::default(),
             network,
+            targets: SimulatedTargets::new(random.clone()),
             start: Instant::now(),
             old_programs: RefCell::new(old_programs.collect()),
             has_had_faults: Cell::default(),
@@ -286,6 +290,7 @@ impl World {
         let state_volume = self.system_drives[node.0 as usize].mount_volume(process.clone());
         let started = Node::new(options, volumes, state_volume);
         started.gateway.created_keys.set_cluster_secrets(self.cluster_secrets.borrow().clone());
+        started.delivery.set_targets(self.targets.create_clients());
         let endpoint = Endpoint {
             admission: Arc::new(CheckedAdmission::new(
                 self.parameters.admission_limits,
