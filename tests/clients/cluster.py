@@ -4,12 +4,13 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import ssl
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from http.client import HTTPConnection, HTTPSConnection
@@ -84,16 +85,20 @@ class Cluster:
         return b"barrow_config_reload_failed 0" in self.send_request("GET", "/_barrow/metrics")[1]
 
     @contextmanager
-    def restart_all_nodes(self) -> Iterator[None]:
+    def restart_all_nodes(self, erased_disks: Sequence[str] = ()) -> Iterator[None]:
         """Kills every node, and runs it again until the end of the block."""
         nodes = self.description["nodes"]
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
         wait_until(lambda: not any(Path(f"/proc/{node['pid']}").exists() for node in nodes))
+        for disk in erased_disks:
+            directory = Path(self.description["config"]).parent / disk
+            shutil.rmtree(directory)
+            directory.mkdir()
         with ExitStack() as stack:
             for node in nodes:
                 stack.callback(stack.enter_context(subprocess.Popen(node["command"])).kill)
-            wait_until(lambda: self.run_admin("status").returncode == 0)
+            wait_until(lambda: bool(erased_disks) or self.run_admin("status").returncode == 0)
             yield
 
     def sum_metric(self, name: str) -> float:

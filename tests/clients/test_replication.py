@@ -316,6 +316,41 @@ def test_tag_selects_a_version_and_the_current_one_stays_current(sites):
     assert read_versions(sites.target, bucket)[:2] == read_versions(s3, bucket)
 
 
+def test_compare_lists_what_differs_and_queues_it_again(sites):
+    bucket, source, target = sites.create_buckets(), sites.source, sites.target
+    source.put_object(Bucket=bucket, Key="before-the-rule", Body=b"old")
+    assert "no replication rules" in sites.first.run_admin("compare", bucket).stdout
+    put_rules(source, bucket, create_rule(bucket, markers="Enabled"))
+    for key in ["equal", "removed", "removed", "retagged", "unhidden"]:
+        source.put_object(Bucket=bucket, Key=key, Body=uuid.uuid4().bytes, Tagging="show=a")
+    source.delete_object(Bucket=bucket, Key="unhidden")
+    sites.wait_until_copied()
+    assert sites.first.run_admin("compare", f"{bucket}/re").returncode == 0
+
+    listing = target.list_object_versions(Bucket=bucket)
+    removed = [it for it in listing["Versions"] if it["Key"] == "removed" and it["IsLatest"]]
+    for entry in removed + listing["DeleteMarkers"]:
+        target.delete_object(Bucket=bucket, Key=entry["Key"], VersionId=entry["VersionId"])
+    target.delete_object_tagging(Bucket=bucket, Key="retagged")
+    for options in [[], ["--requeue"]]:
+        result = sites.first.run_admin("compare", bucket, "--json", *options)
+        report = json.loads(result.stdout)
+        assert (result.returncode, report["equal_count"], report["errors"]) == (2, 3, [])
+        assert {it["key"]: it["difference"] for it in report["differences"]} == {
+            "before-the-rule": "absent",
+            "removed": "absent",
+            "retagged": "tags",
+            "unhidden": "delete marker",
+        }
+    sites.wait_until_copied()
+    result = sites.first.run_admin("compare", bucket)
+    assert (result.returncode, result.stdout) == (0, "Copies: 7 equal, 0 pending, 0 different\n")
+    assert read_versions(target, bucket) == read_versions(source, bucket)
+    with sites.break_link():
+        result = sites.first.run_admin("compare", bucket)
+        assert result.returncode == 2 and "the comparison has stopped" in result.stdout
+
+
 def test_crash_of_all_nodes_repeats_only_the_parts_in_flight(kind, tmp_path):
     part_count, parts_in_flight = 40, 3 * 2
     path = tmp_path / "master"

@@ -217,7 +217,7 @@ impl AdminCall for ListSets {
 
 /// Returns one page of the keys of `bucket`, or all buckets if that is empty, from the sets that
 /// answer.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ListAvailable {
     pub bucket: String,
     pub prefix: String,

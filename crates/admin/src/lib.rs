@@ -3,6 +3,7 @@
 mod access_keys;
 pub mod calls;
 mod confirm_clock;
+mod copies;
 mod key_proofs;
 mod listing;
 mod moves;
@@ -35,9 +36,10 @@ use tokio::sync::watch;
 pub use crate::access_keys::{CreateKey, EncryptKeys, KeyDescription, ListKeys, NewKey};
 use crate::calls::*;
 pub use crate::confirm_clock::ConfirmClock;
+pub use crate::copies::{CompareCopies, ComparisonPage, RefillObject, RefillProgress};
 pub use crate::key_proofs::{KEY_PROOFS_HEADER, format_key_proofs};
 pub use crate::moves::{CancelSetCreation, ControlDrains, CreateSets, RemoveNodes, SuspendSpares};
-pub use crate::quotas::{MeasurePrefix, SetQuota};
+pub use crate::quotas::{GetQuota, MeasurePrefix, SetQuota};
 pub use crate::revoke_key::RevokeKey;
 pub use crate::secret_digests::GetSecretDigests;
 pub use crate::stop_check::CheckStop;
@@ -74,6 +76,7 @@ impl AdminHandler for AdminApi {
                 InspectKey::NAME
                 | VerifyObject::NAME
                 | ListKeys::NAME
+                | GetQuota::NAME
                 | MeasurePrefix::NAME
                 | ListKeysAtRisk::NAME
                 | ListAvailable::NAME
@@ -211,10 +214,17 @@ impl AdminApi {
             EncryptKeys::NAME => {
                 encode_reply::<EncryptKeys>(self.node.gateway.confirm_key_encryption().await?)
             }
+            GetQuota::NAME => encode_reply::<GetQuota>(self.get_quota(decode_call(body)?).await?),
             SetQuota::NAME => encode_reply::<SetQuota>(self.set_quota(decode_call(body)?).await?),
             MeasurePrefix::NAME => {
                 encode_reply::<MeasurePrefix>(self.measure_prefix(decode_call(body)?).await?)
             }
+            CompareCopies::NAME => encode_reply::<CompareCopies>(
+                Box::pin(self.compare_copies(decode_call(body)?)).await?,
+            ),
+            RefillObject::NAME => encode_reply::<RefillObject>(
+                Box::pin(self.refill_object(decode_call(body)?)).await?,
+            ),
             ControlDrains::NAME => encode_reply::<ControlDrains>(
                 Box::pin(decode_call::<ControlDrains>(body)?.execute(&self.node)).await?,
             ),

@@ -1,4 +1,4 @@
-//! The calls that set a bucket's quota, and that measure a prefix.
+//! The calls that get and set a bucket's quota, and that measure a prefix.
 
 use std::time::Duration;
 
@@ -14,6 +14,17 @@ use crate::AdminApi;
 use crate::calls::AdminCall;
 
 const PAGE_SIZE: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub struct GetQuota {
+    pub bucket: String,
+}
+
+impl AdminCall for GetQuota {
+    const NAME: &str = "get-quota";
+    const METHOD: Method = Method::GET;
+    type Reply = Option<u64>;
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct SetQuota {
@@ -42,6 +53,11 @@ impl AdminCall for MeasurePrefix {
 }
 
 impl AdminApi {
+    pub(crate) async fn get_quota(&self, GetQuota { bucket }: GetQuota) -> Result<Option<u64>> {
+        check_bucket_name(&bucket).or(Err(StoreError::NoSuchBucket))?;
+        Ok(self.node.gateway.get_bucket_quota(&bucket).await?)
+    }
+
     pub(crate) async fn set_quota(&self, SetQuota { bucket, quota_bytes }: SetQuota) -> Result<()> {
         check_bucket_name(&bucket).or(Err(StoreError::NoSuchBucket))?;
         self.require_feature(Feature::QUOTAS).await?;

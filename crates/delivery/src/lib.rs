@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `targets` | The interfaces to webhooks and remotes. The `s3` crate implements them over HTTP |
 //! | `events` | Runs a queue of events |
-//! | `replication` | Runs a queue of copies, and queues existing versions |
+//! | `replication` | Runs a queue of copies, queues existing versions, and compares and reads copies |
 //! | `backlog` | What status shows |
 
 mod backlog;
@@ -23,4 +23,5 @@ mod targets;
 pub use backlog::read_backlogs;
 pub use dispatcher::Delivery;
 pub use error::{DeliveryError, TargetError, TargetResult};
+pub use replication::{CompareCopies, ComparisonPage, CopyDifference, RemoteCopy};
 pub use targets::*;

@@ -1,6 +1,7 @@
 //! The webhooks and remotes that a node may call. Only its configuration file names them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -34,6 +35,14 @@ pub trait Remote: Send + Sync {
 
     /// Returns the id and size of each version of `key` that is an object.
     async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<(String, u64)>>;
+
+    /// `range` is not empty.
+    async fn read_range(
+        &self,
+        key: &ObjectKey,
+        id: &str,
+        range: Range<u64>,
+    ) -> TargetResult<ObjectStream>;
 
     async fn read_tags(&self, key: &ObjectKey, id: &str) -> TargetResult<BTreeMap<String, String>>;
 

@@ -76,11 +76,38 @@ pub enum Event {
     VersionCheck {
         violation: Option<String>,
     },
+    /// The first site had reported this version as `COMPLETED`, and all its nodes were killed since.
+    CompletedVersion {
+        key: String,
+        version_id: String,
+        /// Why the second site does not have its bytes.
+        defect: Option<String>,
+    },
+    Deliveries(KeyDeliveries),
     /// A node panicked or exited by itself.
     Crash {
         node: usize,
         message: String,
     },
+}
+
+/// One key of a bucket with replication and events, after the faults. No client deletes a version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyDeliveries {
+    pub key: String,
+    /// The ids of its objects, oldest first.
+    pub versions: Vec<String>,
+    /// The id of the source of each object at the second site, oldest first.
+    pub copies: Vec<String>,
+    /// In the order of arrival, with repetitions.
+    pub events: Vec<ReceivedEvent>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReceivedEvent {
+    pub name: String,
+    pub sequencer: String,
+    pub version_id: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

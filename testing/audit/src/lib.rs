@@ -10,6 +10,9 @@
 //! # Phases
 //!
 //! - Overload: Bursts of 48 parts meet 3 permits and a queue of 8.
+//! - Delivery: A bucket replicates to a second cluster and sends events, while nodes are paused, cut
+//!   off and killed, and both targets fail. With all its nodes killed, each `COMPLETED` version is
+//!   read from the second cluster.
 //! - Stale parts: A paused gateway receives parts that their client then replaces elsewhere.
 //! - Holders: 4 disks are rolled back, or their shards truncated or deleted, just before a
 //!   publication. The recorded holders and the status are compared with the files.

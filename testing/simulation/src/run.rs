@@ -209,7 +209,7 @@ async fn configure_bucket(workload: &Workload<'_>, key: &Key) -> Result<()> {
         if random.generate_bool(0.6) {
             change_object_lock(workload, key).await?;
         }
-        if random.generate_bool(0.4) {
+        if random.generate_bool(0.5) {
             replicate_new_versions(workload, &key.bucket).await?;
         }
     }

@@ -110,6 +110,11 @@ impl AdminClient {
         }
     }
 
+    /// Returns a node that answers.
+    pub async fn select_node(&self) -> Result<NodeId> {
+        Ok(self.find_live_node(0).await?.0)
+    }
+
     pub async fn call_node<C: AdminCall>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
         self.send_call(node, call).await.with_context(|| self.map.get_node(node).name.clone())
     }
@@ -165,7 +170,8 @@ impl AdminClient {
         }
     }
 
-    async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
+    /// Sends `request`, which may be an S3 request, once with an admin key.
+    pub async fn send_request(&self, node: NodeId, request: &Request) -> Result<Response, Error> {
         let client = &self.node_clients[&node];
         let add_proofs = |signer: &AccessKey| {
             request

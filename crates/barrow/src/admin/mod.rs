@@ -1,7 +1,9 @@
 //! `barrow admin`: reports on a running cluster, and starts maintenance.
 
 mod access;
+mod bucket_settings;
 mod client;
+mod copies;
 mod create_sets;
 mod dashboard;
 mod drain;
@@ -71,6 +73,12 @@ pub enum AdminCommand {
     Usage(usage::UsageArguments),
     /// Refuse new objects and uploads in a bucket while it has this many bytes
     SetQuota(quota::SetQuotaArguments),
+    /// Read back the copy of each version that a bucket replicates. Exits 0 if all are equal, 1 if some are pending, 2 if some differ
+    Compare(copies::CompareArguments),
+    /// Print the settings of all buckets as JSON
+    ExportBuckets(ConfigArgument),
+    /// Create the buckets of an export, and give them their settings
+    ImportBuckets(bucket_settings::ImportArguments),
     /// List buckets or keys from the sets that answer. Exits 2 if a set is missing
     List(listing::ListArguments),
     /// List the multipart uploads in progress, oldest first
@@ -83,6 +91,8 @@ pub enum AdminCommand {
     },
     /// List every object and upload that is lost or has fewer than 9 live holders. Exits 2 if there is one
     AtRisk(risks::AtRiskArguments),
+    /// Restore the lost objects of an `at-risk` list from their copies at a remote, under their own version ids. Exits 2 if some stay lost
+    RefillLost(copies::RefillArguments),
     /// Delete the objects of an `at-risk` list that are still lost and unchanged, so that a sync uploads them again
     DeleteLost(risks::DeleteLostArguments),
     /// Look for missing shards now and rebuild them. Repair also runs by itself
@@ -170,6 +180,12 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         AdminCommand::SetQuota(arguments) => quota::set_quota(arguments).await?,
         AdminCommand::List(arguments) => return listing::print_listing(arguments).await,
         AdminCommand::AtRisk(arguments) => return risks::print_keys_at_risk(arguments).await,
+        AdminCommand::Compare(arguments) => return copies::compare_copies(arguments).await,
+        AdminCommand::ExportBuckets(config) => bucket_settings::export_buckets(config).await?,
+        AdminCommand::ImportBuckets(arguments) => {
+            bucket_settings::import_buckets(arguments).await?
+        }
+        AdminCommand::RefillLost(arguments) => return copies::refill_lost_objects(arguments).await,
         AdminCommand::DeleteLost(arguments) => return risks::delete_lost_objects(arguments).await,
         AdminCommand::Repair(arguments) => return maintenance::run_repair(arguments).await,
         AdminCommand::Scrub(arguments) => return maintenance::run_scrub(arguments).await,

@@ -151,13 +151,13 @@ fn write_risks(output: &mut dyn Write, report: &RiskReport) -> io::Result<()> {
     report.errors.iter().try_for_each(|error| writeln!(output, "Error: {error}"))
 }
 
-fn format_version_suffix(entry: &KeyAtRisk) -> String {
+pub(super) fn format_version_suffix(entry: &KeyAtRisk) -> String {
     let id = entry.version_id.as_deref();
     id.map_or_else(String::new, |id| format!(" (version {})", escape_name(id)))
 }
 
 pub async fn delete_lost_objects(arguments: DeleteLostArguments) -> Result<ExitCode> {
-    let mut objects = read_report(&arguments.list_path)?.objects;
+    let mut objects = read_listed_objects(&arguments.list_path)?;
     objects.retain(|object| object.availability == Availability::Lost);
     let client = &arguments.config.create_admin_client()?;
     let delete_object = |object: KeyAtRisk| async move {
@@ -190,9 +190,9 @@ pub async fn delete_lost_objects(arguments: DeleteLostArguments) -> Result<ExitC
     Ok(ExitCode::SUCCESS)
 }
 
-fn read_report(path: &Path) -> Result<RiskReport> {
+pub(super) fn read_listed_objects(path: &Path) -> Result<Vec<KeyAtRisk>> {
     let text = read_file(path)?;
-    serde_json::from_str(&text).with_context(|| {
+    serde_json::from_str(&text).map(|report: RiskReport| report.objects).with_context(|| {
         format!("{} is not the output of `barrow admin at-risk --json`", path.display())
     })
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use barrow_protocol::records::Version;
+use barrow_protocol::records::{Destination, Version};
 use barrow_types::ObjectKey;
 
 use crate::error::{DeliveryError, DeliveryResult, TargetResult};
@@ -58,6 +58,30 @@ impl CopyFinder {
         let found = self.get_client().find_object(&self.key, Some(id)).await?;
         // An original that is a `null` version is found by its unique id, which stays valid.
         Ok(found.map(|object| RemoteObject { id: id.to_owned(), ..object }))
+    }
+
+    /// Looks only under the id that `version` has recorded for `destination`.
+    pub async fn find_recorded(
+        &self,
+        version: &Version,
+        destination: &Destination,
+    ) -> TargetResult<Option<RemoteObject>> {
+        match version.copies.get(destination).and_then(|state| state.remote_id.as_ref()) {
+            Some(id) => Ok(self.find_by_id(id).await?.filter(|it| it.has_origin_of(version))),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns any copy of `version` at `destination`.
+    pub async fn find_copy(
+        &mut self,
+        version: &Version,
+        destination: &Destination,
+    ) -> TargetResult<Option<RemoteObject>> {
+        match self.find_recorded(version, destination).await? {
+            None => self.search_versions(version).await,
+            recorded => Ok(recorded),
+        }
     }
 
     /// Makes the next search see the versions that have been added since the last.

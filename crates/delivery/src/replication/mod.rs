@@ -11,11 +11,13 @@
 //!
 //! A version is complete once its copy has been read back (`verification`).
 
+mod comparison;
 mod existing;
 mod lookup;
 mod multipart;
 mod object;
 mod part_tasks;
+mod recovery;
 mod validation;
 mod verification;
 
@@ -30,8 +32,10 @@ use barrow_protocol::records::{
 use barrow_types::{Limit, ObjectKey, Timestamp};
 use tokio::time::{Instant, sleep};
 
+pub use self::comparison::{CompareCopies, ComparisonPage, CopyDifference};
 use self::lookup::CopyFinder;
 pub(crate) use self::part_tasks::PartTasks;
+pub use self::recovery::RemoteCopy;
 use crate::dispatcher::{Delivery, Predecessor, SETTLING_DELAY};
 use crate::error::{DeliveryError, DeliveryResult};
 use crate::targets::RemoteTarget;

@@ -110,11 +110,7 @@ impl QueueRun<'_> {
         if reason == CopyReason::Reordering && version.replaced.is_none() && !has_sent {
             return Ok(Lookup::Missing { current });
         }
-        let mut copy = None;
-        if let Some(id) = version.copies.get(self.destination).and_then(|it| it.remote_id.as_ref())
-        {
-            copy = finder.find_by_id(id).await?.filter(|object| object.has_origin_of(version));
-        }
+        let mut copy = finder.find_recorded(version, self.destination).await?;
         if copy.is_none() && (has_sent || self.is_resumed || reason != CopyReason::Publication) {
             copy = finder.search_versions(version).await?;
         }

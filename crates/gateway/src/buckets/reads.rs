@@ -72,7 +72,7 @@ impl Gateway {
 
     /// Returns the quota that the last successful change has set, or a later one. It is `None` for a
     /// bucket that does not exist.
-    pub(crate) async fn get_bucket_quota(&self, name: &str) -> Result<Option<u64>, StoreError> {
+    pub async fn get_bucket_quota(&self, name: &str) -> Result<Option<u64>, StoreError> {
         let record = self.read_bucket(name, ANY_SET).await?;
         self.known_buckets.record_read(name, &record);
         Ok(record.get_quota_bytes())

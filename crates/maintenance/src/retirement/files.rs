@@ -4,6 +4,7 @@
 //! the shard that it still has, and needs no free space. The others are rebuilt.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -13,7 +14,9 @@ use barrow_protocol::messages::{
     LinkRetiredShard, OldDisk, OldVolume, ReadOldShard, StoreManifest,
 };
 use barrow_protocol::records::ManifestReceipts;
-use barrow_set_client::{DecodedBody, PartSalvage, RangeReader, SetClient, ShardSource};
+use barrow_set_client::{
+    DecodedBody, ObjectStream, PartSalvage, RangeReader, SetClient, ShardSource,
+};
 use barrow_types::encoding::Versioned;
 use barrow_types::{
     Manifest, ManifestHash, MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef, WRITE_QUORUM,
@@ -81,27 +84,10 @@ impl<'a> ObjectFiles<'a> {
         current: BTreeMap<MemberIndex, Inventory>,
         silent: MemberSet,
     ) -> Result<FileSearch<'a>, StoreError> {
-        let upload = old_files.upload;
-        let manifest_count =
-            current.values().filter(|files| files.manifests.contains(&hash)).count();
-        let live_manifest = match manifest_count {
-            0 => None,
-            _ => Some(set.fetch_encoded_manifest(upload, hash).await),
+        let Some(mut files) = Self::read_manifest(old_files, set, hash, current).await? else {
+            return confirm_absence(old_files, set, MemberSet::EMPTY, silent);
         };
-        let encoded_manifest = match live_manifest {
-            Some(Ok(encoded_manifest)) => encoded_manifest,
-            failure => match old_files.read_manifest(hash).await.map(Ok).or(failure) {
-                Some(encoded_manifest) => encoded_manifest?,
-                None => return confirm_absence(old_files, set, MemberSet::EMPTY, silent),
-            },
-        };
-        let (parts, old) = (Manifest::from_bytes(&encoded_manifest)?.parts, Vec::new());
-        let stragglers = Mutex::default();
-        let mut files =
-            Self { set, upload, old_files, encoded_manifest, parts, current, old, stragglers };
-        if manifest_count >= WRITE_QUORUM
-            && files.parts.iter().all(|part| files.list_holders(part).len() >= WRITE_QUORUM)
-        {
+        if files.is_complete(hash) {
             return Ok(FileSearch::Complete);
         }
         let is_enough = |old: &_| files.find_missing_part_members(old).is_none();
@@ -110,6 +96,37 @@ impl<'a> ObjectFiles<'a> {
             Some(members) => confirm_absence(old_files, set, members, silent),
             None => Ok(FileSearch::Recoverable(files)),
         }
+    }
+
+    /// Returns `None` if no disk has the manifest. It does not search the old disks for shards.
+    pub async fn read_manifest(
+        old_files: &'a OldFiles<'a>,
+        set: &'a SetClient,
+        hash: ManifestHash,
+        current: BTreeMap<MemberIndex, Inventory>,
+    ) -> Result<Option<Self>, StoreError> {
+        let upload = old_files.upload;
+        let live_manifest = match current.values().any(|files| files.manifests.contains(&hash)) {
+            false => None,
+            true => Some(set.fetch_encoded_manifest(upload, hash).await),
+        };
+        let encoded_manifest = match live_manifest {
+            Some(Ok(encoded_manifest)) => encoded_manifest,
+            failure => match old_files.read_manifest(hash).await.map(Ok).or(failure) {
+                Some(encoded_manifest) => encoded_manifest?,
+                None => return Ok(None),
+            },
+        };
+        let (parts, old) = (Manifest::from_bytes(&encoded_manifest)?.parts, Vec::new());
+        let stragglers = Mutex::default();
+        Ok(Some(Self { set, upload, old_files, encoded_manifest, parts, current, old, stragglers }))
+    }
+
+    /// Returns whether the set has the manifest `hash` and each part on 9 disks.
+    pub fn is_complete(&self, hash: ManifestHash) -> bool {
+        self.current.values().filter(|files| files.manifests.contains(&hash)).count()
+            >= WRITE_QUORUM
+            && self.parts.iter().all(|part| self.list_holders(part).len() >= WRITE_QUORUM)
     }
 
     /// Returns the members that have the rarest part, in the set or in `old`, if they are fewer than 8.
@@ -127,11 +144,38 @@ impl<'a> ObjectFiles<'a> {
     /// Copies parts until `deadline`, and returns the bytes of those that remain. If none does, the
     /// object has at least 9 recorded holders.
     pub async fn copy_files(&self, deadline: Instant) -> Result<Option<u64>, StoreError> {
+        self.store_parts(deadline, |part| async move { self.copy_part(&part).await }).await
+    }
+
+    /// Like [`Self::copy_files`], but `read_range` returns a range of the object's bytes.
+    pub async fn refill_files<F: Future<Output = Result<ObjectStream, StoreError>>>(
+        &self,
+        deadline: Instant,
+        read_range: &impl Fn(Range<u64>) -> F,
+    ) -> Result<Option<u64>, StoreError> {
+        let refill_part = |part: PartInfo| async move {
+            let start = self.parts.iter().take_while(|it| **it != part).map(|it| it.size).sum();
+            let body = match part.size {
+                0 => stream::empty().boxed(),
+                size => read_range(start..start + size).await?,
+            };
+            let holders = self.list_holders(&part);
+            let targets = self.list_serving_members() - holders;
+            let committed = self.set.refill_part(self.upload, &part, targets, body).await?;
+            self.check_holders(&part, holders | committed).await
+        };
+        self.store_parts(deadline, refill_part).await
+    }
+
+    async fn store_parts<F: Future<Output = Result<(), StoreError>>>(
+        &self,
+        deadline: Instant,
+        copy_part: impl Fn(PartInfo) -> F,
+    ) -> Result<Option<u64>, StoreError> {
         let mut parts = self.parts.clone();
         parts.retain(|part| self.list_holders(part) != self.list_serving_members());
         // A disk that cannot store its shards must not keep the other parts from their turn.
         parts.sort_by_cached_key(|part| self.list_holders(part).len());
-        let copy_part = |part| async move { self.copy_part(&part).await };
         let mut skipped = copy_parts_until(parts, deadline, copy_part).await?;
         skipped.retain(|part| self.list_holders(part).len() < WRITE_QUORUM);
         match skipped.iter().map(|part| part.size).reduce(|total, size| total + size) {
@@ -250,6 +294,11 @@ impl<'a> ObjectFiles<'a> {
         if !unlinked.is_empty() {
             holders = holders | salvage.write_shards(unlinked).await?;
         }
+        self.check_holders(part, holders).await
+    }
+
+    async fn check_holders(&self, part: &PartInfo, holders: MemberSet) -> Result<(), StoreError> {
+        let set = self.set;
         match holders.len() {
             WRITE_QUORUM.. => Ok(()),
             _ if set.lacks_room(part.size).await => Err(StoreError::StorageFull { set: set.id }),

@@ -6,7 +6,7 @@
 //! | 2 | `fence` | The 12 disks move their files aside, and form an empty, *pending* successor |
 //! | 3 | `reset`, `import` | It gets the cluster records, its forwards and, from 4 old databases, its keys |
 //! | 4 | `reset` | It becomes active, and serves. Its imported objects are lost |
-//! | 5 | `salvage`, `files` | On request, old disks give those objects their shards back |
+//! | 5 | `salvage`, `refill`, `files` | On request, old disks or copies at a remote give those objects their shards back |
 //! | 6 | `export` | On request, every other version is copied to a separate bucket |
 //!
 //! Step 2 ends the old generation for good. Only step 3 writes old records, so no salvage changes
@@ -20,6 +20,7 @@ mod old_files;
 mod old_member;
 pub(crate) mod old_set;
 mod predecessor;
+mod refill;
 pub(crate) mod reset;
 pub(crate) mod salvage;
 mod search;

@@ -31,7 +31,8 @@ use super::search::SearchResult;
 use crate::administration::Administration;
 
 /// [`Administration::salvage_key`] starts no further part after this long.
-const STEP_DURATION: Limit<Duration> = Limit::new(Duration::from_secs(10), Duration::ZERO);
+pub(super) const STEP_DURATION: Limit<Duration> =
+    Limit::new(Duration::from_secs(10), Duration::ZERO);
 
 /// The old disks of one set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,7 +135,7 @@ impl Administration {
         Ok(SalvageSources { sources, failures: found.failures })
     }
 
-    async fn find_retired_data(&self, set: &SetClient) -> SearchResult {
+    pub(super) async fn find_retired_data(&self, set: &SetClient) -> SearchResult {
         let mut result = self.search_positions(set).await;
         // The members of an overlooked set have the files of its contested keys.
         if !self.cluster.get_retirements().is_overlooked(set.id) {

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_client::{Client, Credentials, Error, Method, Request, Response, StatusCode, Upload};
+use barrow_client::{
+    Client, Credentials, Error, Method, Request, Response, StatusCode, StreamingResponse, Upload,
+};
 use barrow_config::{RemoteConfig, Secret};
 use barrow_delivery::{Remote, RemoteBucket, RemoteObject, TargetError, TargetResult};
+use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_VERSION_HEADER,
 };
@@ -18,7 +22,7 @@ use barrow_types::{
     PartInfo, PartNumber, Retention,
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 
 use super::create_client;
@@ -168,6 +172,28 @@ impl Remote for HttpRemote {
                 return Ok(versions);
             }
         }
+    }
+
+    async fn read_range(
+        &self,
+        key: &ObjectKey,
+        id: &str,
+        range: Range<u64>,
+    ) -> TargetResult<ObjectStream> {
+        let request = create_request(Method::GET, key)
+            .with_query("versionId", id)
+            .with_header("range", format!("bytes={}-{}", range.start, range.end - 1));
+        let response = self.0.send_once(&request).and_then(StreamingResponse::check_status).await;
+        let read_chunk = |mut response: StreamingResponse| async move {
+            match response.read_chunk().await {
+                Ok(chunk) => Ok(chunk.map(|chunk| (chunk, response))),
+                Err(error) => {
+                    Err(StoreError::UnreadableRecord { reason: format!("GetObject: {error}") })
+                }
+            }
+        };
+        let response = response.map_err(|error| convert_error("GetObject", error))?;
+        Ok(stream::try_unfold(response, read_chunk).boxed())
     }
 
     async fn read_tags(&self, key: &ObjectKey, id: &str) -> TargetResult<BTreeMap<String, String>> {

@@ -12,6 +12,7 @@ pub(crate) mod decoded_body;
 pub(crate) mod diagnosis;
 pub(crate) mod locator;
 pub(crate) mod recoder;
+mod refill;
 pub(crate) mod salvage;
 pub(crate) mod shard_call;
 pub(crate) mod undecodable;

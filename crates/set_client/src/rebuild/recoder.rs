@@ -2,6 +2,7 @@
 
 use barrow_erasure::{DataCrc, PartEncoder, PartIdentity, ShardSegments};
 use barrow_types::{Md5Digest, PartInfo, UploadRef};
+use bytes::Bytes;
 
 use crate::client::SetClient;
 use crate::read::part_hasher::Md5Hasher;
@@ -36,12 +37,22 @@ impl PartRecoder {
         window: &Window,
         shards: &WindowShards,
     ) -> ShardSegments {
+        self.encode_chunks(window.extract_data(shards), window.range.end == window.part.size).await
+    }
+
+    /// Like [`Self::recode_window`], for the next bytes of the part. Returns only whole stripes unless
+    /// they are the last.
+    pub(crate) async fn encode_chunks(
+        &mut self,
+        chunks: Vec<Bytes>,
+        is_last: bool,
+    ) -> ShardSegments {
         let mut encoder = self.encoder.take().expect("no window follows the last");
-        for chunk in window.extract_data(shards) {
+        for chunk in chunks {
             encoder.push_chunk(chunk.clone());
             self.hasher.append_chunk(chunk).await;
         }
-        if window.range.end == window.part.size {
+        if is_last {
             let (segments, data_crc) = encoder.finish_with_crc();
             self.data_crc = data_crc;
             segments

@@ -295,7 +295,7 @@ impl<'a> PartSalvage<'a> {
     }
 }
 
-async fn send_blocks(writers: &mut [RebuiltShardWriter<'_>], segments: &[Vec<Bytes>]) {
+pub(super) async fn send_blocks(writers: &mut [RebuiltShardWriter<'_>], segments: &[Vec<Bytes>]) {
     for (writer, segment) in writers.iter_mut().zip(segments) {
         writer.send_blocks(segment).await;
     }

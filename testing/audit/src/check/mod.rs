@@ -1,6 +1,7 @@
 //! The offline checks of a history.
 
 mod admission;
+mod delivery;
 mod durability;
 mod keys;
 mod report;
@@ -32,6 +33,8 @@ enum Promise {
     Status,
     Repair,
     Versions,
+    Events,
+    Replication,
 }
 
 pub fn check_history(path: &Path) -> Result<Report> {
@@ -80,6 +83,11 @@ fn check_events(events: &[Event]) -> Report {
                 let rule = "a version exists until it is deleted, and a locked one never is";
                 report.check_rule(Promise::Versions, rule, violation.is_none(), event);
             }
+            Event::CompletedVersion { defect, .. } => {
+                let rule = "the second site has every version that was COMPLETED";
+                report.check_rule(Promise::Replication, rule, defect.is_none(), event);
+            }
+            Event::Deliveries(deliveries) => delivery::check_deliveries(deliveries, &mut report),
             Event::Crash { .. } => report.check_rule(Promise::P9, "no node crashes", false, event),
             _ => {}
         }

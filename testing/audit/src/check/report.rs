@@ -10,6 +10,7 @@ use crate::history::{Competitor, Event, Request};
 
 const SHARD_COMBINATION_COUNT: usize = 495;
 const HOLDER_SAMPLES: &str = "samples of recorded holders";
+const COMPLETED_VERSIONS: &str = "COMPLETED versions of a killed site";
 /// From this size the store writes and checks shards as it does those of masters.
 const LARGE_PART_SIZE: u64 = 8 << 20;
 const MAX_PRINTED_VIOLATIONS: usize = 3;
@@ -52,7 +53,7 @@ impl Report {
             [true, false].map(|has_complete_won| Event::Race { competitor, has_complete_won })
         });
         let categories =
-            races.filter_map(|race| categorize_event(&race)).chain([HOLDER_SAMPLES.to_owned()]);
+            races.filter_map(|race| categorize_event(&race)).chain([HOLDER_SAMPLES, COMPLETED_VERSIONS].map(str::to_owned));
         report.coverage_gaps =
             categories.filter(|it| !report.event_counts.contains_key(it)).collect();
         if combinations.len() != SHARD_COMBINATION_COUNT {
@@ -102,6 +103,7 @@ fn categorize_event(event: &Event) -> Option<String> {
         }
         Event::UploadLoss { .. } => "open uploads with fewer than 8 shards of a part".to_owned(),
         Event::SampledHolders { .. } => HOLDER_SAMPLES.to_owned(),
+        Event::CompletedVersion { .. } => COMPLETED_VERSIONS.to_owned(),
         Event::StateLoss { .. } => "wipes and rollbacks".to_owned(),
         _ => return None,
     })

@@ -357,3 +357,27 @@ fn open_upload_may_lose_a_part_only_with_its_holders() {
     add_loss(fail_first_attempt("InternalError")).assert_valid();
     add_loss(fail_first_attempt("SlowDown")).assert_violation("a part is lost only");
 }
+
+#[test]
+fn each_version_needs_one_copy_and_one_event_in_order() {
+    let build_history = |copies: &str, events: &str| {
+        let list_ids = |text: &str| Vec::from_iter(text.chars().map(String::from));
+        let build_event = |id: String| ReceivedEvent {
+            name: "ObjectCreated:Put".into(),
+            sequencer: id.clone(),
+            version_id: id,
+        };
+        HistoryBuilder::default().with_event(Event::Deliveries(KeyDeliveries {
+            key: "master".into(),
+            versions: list_ids("123"),
+            copies: list_ids(copies),
+            events: list_ids(events).into_iter().map(build_event).collect(),
+        }))
+    };
+    build_history("123", "12123").assert_valid();
+    for copies in ["13", "1223", "132"] {
+        build_history(copies, "123").assert_violation("copied once");
+    }
+    build_history("123", "13").assert_violation("one event");
+    build_history("123", "132").assert_violation("in order");
+}

@@ -1,5 +1,6 @@
 //! Runs the clusters, the load and the faults, and records the history.
 
+mod delivery;
 mod faults;
 mod files;
 mod holders;
@@ -15,6 +16,7 @@ mod shard_loss;
 mod soak;
 mod stale_parts;
 mod versions;
+mod webhook;
 mod workload;
 
 use std::path::PathBuf;
@@ -77,6 +79,11 @@ pub async fn record_history(options: &RunOptions) -> Result<()> {
     recorder.log_progress("overload");
     // This phase reads the status lines on the wire, so it never uses TLS.
     overload::run_overload(builder.clone(), &recorder).await?;
+
+    recorder.log_progress("delivery");
+    // The other phases keep the faults and requests of their seed.
+    let delivery_random = Rng::with_seed(!options.seed);
+    delivery::run_delivery_round(builder.clone(), &recorder, options, delivery_random).await?;
 
     let builder = builder.with_disks_per_node(options.set_count);
     let builder = if options.uses_tls { builder.with_argument("--tls") } else { builder };

@@ -2,6 +2,7 @@
 //! or has got an error.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ pub const REMOTE_NAME: &str = "dr";
 /// Replication assumes that a remote applies a write within 10 s.
 const MAX_DELAYS: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(200), Duration::from_secs(5)];
+
+/// Few multipart copies overlap a round, so parts and Complete also fail between the rounds.
+const MULTIPART_FAILURE_RATE: f64 = 0.1;
 
 /// `None` is a delete marker. A version's id is its index in the list of its key.
 pub type RemoteVersion = Option<ObjectInfo>;
@@ -131,8 +135,16 @@ impl SimulatedTargets {
         &self,
         apply: impl FnOnce(&mut TargetState) -> TargetResult<T> + Send + 'static,
     ) -> TargetResult<T> {
-        let (state, random, rate) =
-            (self.state.clone(), &self.random, self.state.lock().failure_rate);
+        self.send_with_min_failure_rate(0.0, apply).await
+    }
+
+    async fn send_with_min_failure_rate<T: Send + 'static>(
+        &self,
+        min_rate: f64,
+        apply: impl FnOnce(&mut TargetState) -> TargetResult<T> + Send + 'static,
+    ) -> TargetResult<T> {
+        let (state, random) = (self.state.clone(), &self.random);
+        let rate = state.lock().failure_rate.max(min_rate);
         let max_delay = if rate == 0.0 { MAX_DELAYS[0] } else { random.choose_item(&MAX_DELAYS) };
         let [is_refused, is_broken] = [rate; 2].map(|rate| random.generate_bool(rate));
         let [request_delay, response_delay] = [max_delay; 2].map(|it| random.generate_delay(it));
@@ -204,6 +216,15 @@ impl Remote for SimulatedTargets {
                 .collect())
         })
         .await
+    }
+
+    async fn read_range(
+        &self,
+        _: &ObjectKey,
+        _: &str,
+        _: Range<u64>,
+    ) -> TargetResult<ObjectStream> {
+        Err(TargetError::Failed("the simulated remote keeps only the MD5 of a body".into()))
     }
 
     async fn read_tags(&self, key: &ObjectKey, id: &str) -> TargetResult<BTreeMap<String, String>> {
@@ -284,7 +305,7 @@ impl Remote for SimulatedTargets {
     ) -> TargetResult<()> {
         receive_body(body, part.md5).await?;
         let (id, number, md5) = (upload_id.to_owned(), part.number, part.md5);
-        self.send_request(move |state| {
+        self.send_with_min_failure_rate(MULTIPART_FAILURE_RATE, move |state| {
             state.get_upload(&id).as_mut().ok_or(TargetError::NoSuchUpload)?.1.insert(number, md5);
             Ok(())
         })
@@ -299,7 +320,7 @@ impl Remote for SimulatedTargets {
         _: &[PartInfo],
     ) -> TargetResult<()> {
         let (key, id) = (key.clone(), upload_id.to_owned());
-        self.send_request(move |state| {
+        self.send_with_min_failure_rate(MULTIPART_FAILURE_RATE, move |state| {
             let (mut object, parts) =
                 state.get_upload(&id).take().ok_or(TargetError::NoSuchUpload)?;
             object.etag.md5 = Md5::digest(Vec::from_iter(parts.into_values().flatten())).into();
