@@ -32,9 +32,9 @@ LIFECYCLE = {"ID": "old", "Status": "Enabled", "Filter": {}, "Expiration": {"Day
 
 def run_block(cluster, directory, block, expected_status=0):
     """Runs each command of `block` in `directory`, as the operator of `cluster`."""
-    paths = [Path(get_binary()).parent, os.environ["PATH"], Path(sys.executable).parent]
+    block = block.replace("barrow admin", f"{get_binary()} admin").replace("sleep 60", "sleep 1")
     environment = {
-        "PATH": ":".join(map(str, paths)),
+        "PATH": f"{os.environ['PATH']}:{Path(sys.executable).parent}",
         "HOME": str(directory),
         "BARROW_CONFIG": cluster.description["config"],
         "AWS_ENDPOINT_URL": cluster.endpoint,
@@ -44,7 +44,7 @@ def run_block(cluster, directory, block, expected_status=0):
         "AWS_EC2_METADATA_DISABLED": "true",
     }
     output = ""
-    for command in split_commands(block.replace("sleep 60", "sleep 1")):
+    for command in split_commands(block):
         result = subprocess.run(
             ["bash", "-c", command],
             cwd=directory,

@@ -4,7 +4,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CopyOutcome, CopyReason, SOURCE_DATE_HEADER, SOURCE_VERSION_HEADER, Version,
 };
-use barrow_set_client::{ObjectStream, PartCheck};
+use barrow_set_client::ObjectStream;
 use barrow_types::{ObjectInfo, Timestamp, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -130,7 +130,7 @@ impl QueueRun<'_> {
             false => None,
         };
         // The remote compares the body with its MD5.
-        let body = set.read_object(register, copy, 0..copy.size, PartCheck::CrcOnly).await?;
+        let body = set.read_in_background(register, copy, 0..copy.size).await?;
         let body = self.confirm_before_last_byte(body, copy.size).await?;
         let result = finder.get_client().put_object(&finder.key, copy, replaced, body).await;
         result.map_err(DeliveryError::from_write)?;

@@ -64,7 +64,8 @@ impl Delivery {
         let part = describe_part(&opened.info, parts, call.part_index);
         let start = parts[..call.part_index].iter().map(|part| part.size).sum();
         // The remote compares the body with the part's MD5.
-        let body = opened.download_range(start..start + part.size).await?;
+        let (key, range) = (&opened.key, start..start + part.size);
+        let body = key.set.read_in_background(key.register, &opened.info, range).await?;
         finder.get_client().upload_part(&finder.key, &call.remote_upload_id, &part, body).await?;
         count_sent_bytes(&call.destination, part.size);
         Ok(())

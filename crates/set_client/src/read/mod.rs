@@ -21,6 +21,7 @@ pub(crate) mod window;
 
 use std::ops::Range;
 
+use barrow_disk::IoClass;
 use barrow_protocol::StoreError;
 use barrow_types::{ObjectData, ObjectInfo, RegisterId, UploadRef};
 use bytes::Bytes;
@@ -53,6 +54,26 @@ impl SetClient {
         range: Range<u64>,
         check: PartCheck,
     ) -> Result<ObjectStream, StoreError> {
+        self.read_in_class(register, object, range, (check, IoClass::Client)).await
+    }
+
+    /// Like [`Self::read_object`], in the share of the disks that repair has. It computes no MD5.
+    pub async fn read_in_background(
+        &self,
+        register: RegisterId,
+        object: &ObjectInfo,
+        range: Range<u64>,
+    ) -> Result<ObjectStream, StoreError> {
+        self.read_in_class(register, object, range, (PartCheck::CrcOnly, IoClass::Repair)).await
+    }
+
+    async fn read_in_class(
+        &self,
+        register: RegisterId,
+        object: &ObjectInfo,
+        range: Range<u64>,
+        (check, class): (PartCheck, IoClass),
+    ) -> Result<ObjectStream, StoreError> {
         if range.is_empty() {
             return Ok(stream::empty().boxed());
         }
@@ -71,7 +92,7 @@ impl SetClient {
         let start_reader = async {
             let manifest = self.load_manifest(upload, manifest_hash).await?;
             let mut reader =
-                ObjectReader::new(self.clone(), upload, holders, manifest, range, check);
+                ObjectReader::new(self.clone(), upload, holders, manifest, range, check, class);
             Ok((reader.read_window().await?, reader))
         };
         let (first_chunks, reader) = match start_reader.await {

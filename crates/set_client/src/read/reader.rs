@@ -52,6 +52,7 @@ pub struct ObjectReader {
     retry_timeout: Duration,
     lease_task: Option<RemoteHandle<()>>,
     check: PartCheck,
+    class: IoClass,
     /// Covers the current part from its start, if that part is being checked.
     hasher: Option<PartHasher>,
     uses_cross_checksums: Arc<AtomicBool>,
@@ -86,6 +87,7 @@ impl ObjectReader {
         manifest: Arc<Manifest>,
         range: Range<u64>,
         check: PartCheck,
+        class: IoClass,
     ) -> Self {
         let mut parts = list_part_ranges(upload, manifest, range);
         let mut reader = Self {
@@ -100,6 +102,7 @@ impl ObjectReader {
             retry_timeout: FIRST_RETRY_TIMEOUT,
             lease_task: None,
             check,
+            class,
             hasher: None,
             uses_cross_checksums: Arc::new(AtomicBool::new(true)),
         };
@@ -201,7 +204,7 @@ impl ObjectReader {
             window,
             sources: MemberSet::ALL,
             holders: self.holders,
-            class: IoClass::Client,
+            class: self.class,
             retry_timeout: std::mem::replace(&mut self.retry_timeout, LATER_RETRY_TIMEOUT),
         };
         let (set, uses_cross_checksums) = (self.set.clone(), self.uses_cross_checksums.clone());

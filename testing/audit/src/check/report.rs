@@ -52,8 +52,9 @@ impl Report {
         let races = Competitor::ALL.into_iter().flat_map(|competitor| {
             [true, false].map(|has_complete_won| Event::Race { competitor, has_complete_won })
         });
-        let categories =
-            races.filter_map(|race| categorize_event(&race)).chain([HOLDER_SAMPLES, COMPLETED_VERSIONS].map(str::to_owned));
+        let categories = races
+            .filter_map(|race| categorize_event(&race))
+            .chain([HOLDER_SAMPLES, COMPLETED_VERSIONS].map(str::to_owned));
         report.coverage_gaps =
             categories.filter(|it| !report.event_counts.contains_key(it)).collect();
         if combinations.len() != SHARD_COMBINATION_COUNT {

@@ -139,7 +139,9 @@ impl DeliveryRound {
         {
             let get_header = |name| head.get_header(name).context(name);
             let size = get_header("content-length")?.parse()?;
-            self.completed.lock().insert(get_header("x-amz-version-id")?.into(), (key.clone(), size));
+            self.completed
+                .lock()
+                .insert(get_header("x-amz-version-id")?.into(), (key.clone(), size));
         }
         let content = create_content(random.u64(1..4 * PART_SIZE));
         match random.bool() {
@@ -155,12 +157,17 @@ impl DeliveryRound {
         for (version_id, (key, size)) in completed {
             let defect = match copies.iter().find(|(_, source_id)| *source_id == version_id) {
                 Some((copy, _)) => {
-                    let read = client.verify_version(BUCKET, &key, &copy.version_id, create_content(size));
+                    let read =
+                        client.verify_version(BUCKET, &key, &copy.version_id, create_content(size));
                     read.await.err().map(|error| error.to_string())
                 }
                 None => Some("it has no copy".to_owned()),
             };
-            self.session.recorder.record_event(&Event::CompletedVersion { key, version_id, defect });
+            self.session.recorder.record_event(&Event::CompletedVersion {
+                key,
+                version_id,
+                defect,
+            });
         }
         Ok(())
     }
@@ -184,7 +191,8 @@ impl DeliveryRound {
             Ok(true)
         };
         _ = wait_until_within(DELIVERY_TIMEOUT, "everything is delivered", is_delivered).await;
-        let (versions, copies) = (client.list_versions(BUCKET, 1000).await?, self.list_copies().await?);
+        let (versions, copies) =
+            (client.list_versions(BUCKET, 1000).await?, self.list_copies().await?);
         for key in (0..KEY_COUNT).map(|index| format!("reel{index}")) {
             let versions = versions.iter().rev().filter(|version| version.key == key);
             let copies = copies.iter().rev().filter(|(copy, _)| copy.key == key);
