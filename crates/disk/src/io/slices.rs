@@ -23,15 +23,18 @@ use super::{IoClass, Transfer};
 pub const MAX_GROUP_BYTES: u64 = 256 << 20;
 /// Ends the group of a disk that has become slow.
 const MAX_GROUP_AGE: Duration = Duration::from_secs(3);
-/// A group ends while the writes that are left amount to this fraction of it, up to the limit below.
-/// They keep the disk busy until the group's clients have sent their next parts.
-const REMAINDER_DIVISOR: u64 = 2;
-const MAX_REMAINDER_BYTES: u64 = 48 << 20;
+/// A group ends once it has this fraction of the previous group plus the queued writes. A part passes
+/// through two commits, for its shard and its marker, and its client then needs time to send the next.
+/// So the disk stays busy only if each group has somewhat under half of the parts in flight.
+const PIPELINE_SHARE: f64 = 0.7;
+/// Without queued writes, a group ends when the drive's cache should have this much left.
+const DRAINED_CACHE_BYTES: u64 = 8 << 20;
 /// Beside reads, a small group stays open for as long as reading this much takes, up to the limit
 /// below. A light load would otherwise spend the readers' time on one commit per shard.
 const READ_SLICE_BYTES: u64 = 80 << 20;
 const MAX_READ_SLICE_TIME: Duration = Duration::from_secs(1);
-/// A small read of a client, or a manifest, interrupts a group only after this many bytes.
+/// While writes are queued, a group runs for at least this many bytes before it ends, or a small read
+/// of a client interrupts it.
 const MIN_SLICE_BYTES: u64 = 32 << 20;
 /// What a hard disk transfers in the time of one seek and half a revolution.
 const SEEK_COST_BYTES: u64 = 2 << 20;
@@ -63,6 +66,7 @@ pub struct Slices {
     group: Option<Group>,
     /// The bytes of the open group that were written since the last read.
     slice_bytes: u64,
+    previous_group_bytes: u64,
     /// Whether a small request waits for the end of the group.
     pub is_sync_urgent: bool,
 }
@@ -87,6 +91,7 @@ impl Slices {
             phase: Phase::Transferring,
             group: None,
             slice_bytes: 0,
+            previous_group_bytes: 0,
             is_sync_urgent: false,
         }
     }
@@ -173,22 +178,28 @@ impl Slices {
     fn compute_due_time(&self, group: &Group, backlog: &Backlog, now: Instant) -> Instant {
         let has_had_slice =
             group.written_bytes + group.read_bytes >= MIN_SLICE_BYTES || backlog.write_bytes == 0;
-        if group.written_bytes >= MAX_GROUP_BYTES
+        if self.is_full(group, backlog)
             || self.is_sync_urgent && has_had_slice
             || !self.detector.may_seek()
         {
             return now;
         }
         let deadline = group.opened_at + MAX_GROUP_AGE;
-        let remainder_bytes = (group.written_bytes / REMAINDER_DIVISOR).min(MAX_REMAINDER_BYTES);
-        let Some(cached_bytes) = remainder_bytes.checked_sub(backlog.write_bytes) else {
+        if backlog.write_bytes > 0 {
             return deadline;
-        };
+        }
+        let cached_bytes = DRAINED_CACHE_BYTES.min(group.written_bytes / 2);
         let mut due_at = self.pacer.predict_drain_time(cached_bytes, now);
         if group.written_bytes < MIN_SLICE_BYTES {
             due_at = due_at.max(group.opened_at + backlog.read_slice_time);
         }
         due_at.min(deadline)
+    }
+
+    fn is_full(&self, group: &Group, backlog: &Backlog) -> bool {
+        let share = (self.previous_group_bytes + backlog.write_bytes) as f64 * PIPELINE_SHARE;
+        let max_bytes = if backlog.write_bytes > 0 { share as u64 } else { MAX_GROUP_BYTES };
+        group.written_bytes >= max_bytes.clamp(MIN_SLICE_BYTES, MAX_GROUP_BYTES)
     }
 
     pub fn is_ready_to_sync(&self, has_running_transfers: bool, now: Instant) -> bool {
@@ -198,7 +209,7 @@ impl Slices {
     /// Takes the group, whose fsyncs start now.
     pub fn begin_sync(&mut self) -> Option<Group> {
         (self.phase, self.slice_bytes, self.is_sync_urgent) = (Phase::Syncing, 0, false);
-        self.group.take()
+        self.group.take().inspect(|group| self.previous_group_bytes = group.written_bytes)
     }
 
     pub fn resume_transfers(&mut self, now: Instant) {

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::PartRebuild;
 use crate::client::SetClient;
 use crate::error::CallError;
+use crate::retry::inherit_deadline;
 
 /// An optional target that takes longer to answer is left out.
 const OPTIONAL_CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,7 +80,9 @@ impl SetClient {
             return Ok(RebuildOutcome::default());
         }
         // A claim would expire during this wait.
-        let memory = self.reserve_rebuild_memory(part, class).await;
+        let budget = &self.resources.rebuild_budget;
+        let memory =
+            budget.reserve_memory(self.id, class, part.size, || self.choose_rebuild_window()).await;
         let call = ClaimShard { upload, part: part.clone() };
         let (mut outcome, mut granted) = (RebuildOutcome::default(), MemberSet::EMPTY);
         let mut replies = self.call_members(targets, &call);
@@ -108,12 +111,16 @@ impl SetClient {
 
         // A member that is not known to have its shard may still have it.
         let sources = if sources.len() >= READ_QUORUM { sources } else { !granted };
+        let (set, part) = (self.clone(), part.clone());
         let rebuild = PartRebuild { upload, part, targets: granted, class, memory };
-        let mut result = self.rebuild_part(&rebuild, sources).await;
-        if result.is_err() && sources != !granted {
-            result = self.rebuild_part(&rebuild, !granted).await;
-        }
-        outcome.rebuilt = result?;
+        // Callers run many rebuilds in one task, and one core encodes for only half a hard disk.
+        let task = self.environment.spawn_with_output(inherit_deadline(async move {
+            match set.rebuild_part(&rebuild, sources).await {
+                Err(_) if sources != !granted => set.rebuild_part(&rebuild, !granted).await,
+                result => result,
+            }
+        }));
+        outcome.rebuilt = task.await?;
         outcome.failed = outcome.failed | (granted - outcome.rebuilt);
         Ok(outcome)
     }

@@ -36,32 +36,30 @@ use crate::resources::rebuild_budget::RebuildMemory;
 pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What one rebuild reads and writes, and the memory that it has for that.
-struct PartRebuild<'a> {
+struct PartRebuild {
     upload: UploadRef,
-    part: &'a PartInfo,
+    part: PartInfo,
     targets: MemberSet,
     class: IoClass,
     memory: RebuildMemory,
 }
 
 impl SetClient {
-    /// Waits for the memory to rebuild `part`. It reads whole shards if that saves seeks, and delays
-    /// no client for long.
-    async fn reserve_rebuild_memory(&self, part: &PartInfo, class: IoClass) -> RebuildMemory {
+    /// Reads whole shards if that saves seeks, and delays no client for long.
+    fn choose_rebuild_window(&self) -> usize {
         let has_large_windows = self.has_seeking_disks()
             && (self.has_brief_large_reads() || !self.has_active_clients());
-        let window_bytes = if has_large_windows { MAX_WINDOW_BYTES } else { STANDARD_WINDOW_BYTES };
-        self.resources.rebuild_budget.reserve_memory(self.id, class, part.size, window_bytes).await
+        if has_large_windows { MAX_WINDOW_BYTES } else { STANDARD_WINDOW_BYTES }
     }
 
     /// Decodes the part from 8 of `sources`, and stages and commits its shards on the targets.
     /// Returns the targets that committed.
     async fn rebuild_part(
         &self,
-        rebuild: &PartRebuild<'_>,
+        rebuild: &PartRebuild,
         sources: MemberSet,
     ) -> Result<MemberSet, StoreError> {
-        let &PartRebuild { upload, part, targets, class, .. } = rebuild;
+        let &PartRebuild { upload, ref part, targets, class, .. } = rebuild;
         let write_shards = |sources, preferred| self.write_shards(rebuild, sources, preferred);
         let discard_wrong_shards = || Box::pin(self.discard_wrong_shards(upload, part, class));
         // A target with a corrupt block still has intact ones, which may be indispensable.
@@ -85,11 +83,11 @@ impl SetClient {
     /// Returns `None`, and commits nothing, if the decoded part does not have its MD5.
     async fn write_shards(
         &self,
-        rebuild: &PartRebuild<'_>,
+        rebuild: &PartRebuild,
         sources: MemberSet,
         preferred_sources: MemberSet,
     ) -> Result<Option<MemberSet>, StoreError> {
-        let &PartRebuild { upload, part, targets, class, ref memory } = rebuild;
+        let &PartRebuild { upload, ref part, targets, class, ref memory } = rebuild;
         let call = WriteRebuiltShard { upload, part: part.clone(), class };
         let open_stream =
             |member: MemberIndex| RebuiltShardWriter::open_stream(self, member, call.clone());
