@@ -26,8 +26,8 @@ use super::directory::Directory;
 use crate::io::{Group, MAX_GROUP_BYTES};
 use crate::{Disk, DiskError, DiskResult, File, IoClass};
 
-/// Threads that share the fsyncs of a group if the device has turned out not to seek. On a hard disk,
-/// each further thread would write the journal again.
+/// Threads that share the fsyncs of a group after the first. On a hard disk each only flushes an empty
+/// cache, but one thread would need more than a revolution for 30 of them.
 const SYNC_JOB_COUNT: Limit<usize> = Limit::new(4, 1);
 /// After this long, transfers and the next group proceed beside a group's commit. It exceeds the time
 /// of a full write cache, because every fsync of a commit that overlaps writes must empty that again.
@@ -296,9 +296,6 @@ async fn sync_files(
     let first_job = disk.run_job(IoClass::Metadata, move |disk, _| {
         let first = files.pop().expect("the caller has a member");
         disk.0.io.sync_and_measure(&*first, Some(started_at))?;
-        if disk.0.io.may_seek() {
-            files.drain(..).try_for_each(|file| file.sync_data())?;
-        }
         Ok(files)
     });
     let mut files = first_job.await?;
