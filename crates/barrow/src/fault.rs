@@ -45,7 +45,7 @@ pub struct FaultOptions {
     /// Bytes per second, shared by reads and writes, such as 1MB
     #[arg(long, value_name = "SIZE")]
     bandwidth: Option<ByteSize>,
-    /// Time for which each fsync occupies the disk
+    /// Time for which each fsync of a change occupies the disk, as on a hard disk
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     sync_time: Option<Duration>,
     /// Share of shard writes that are delayed once, from 0 to 1

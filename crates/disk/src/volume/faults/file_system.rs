@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use barrow_buffer::FileBytes;
 use bytes::Bytes;
@@ -49,6 +50,7 @@ impl FileSystem for FaultyFileSystem {
             injector: self.injector.clone(),
             path: path.to_owned(),
             mode,
+            is_synced: AtomicBool::new(false),
         }))
     }
 
@@ -77,7 +79,7 @@ impl FileSystem for FaultyFileSystem {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        self.begin_operation(Operation::Sync)?.sync_directory(path)
+        self.begin_operation(Operation::Sync { has_changes: true })?.sync_directory(path)
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
@@ -107,6 +109,8 @@ struct FaultyFile {
     injector: Arc<FaultInjector>,
     path: String,
     mode: OpenMode,
+    /// Whether the file has had no write since its last fsync.
+    is_synced: AtomicBool,
 }
 
 impl FaultyFile {
@@ -115,6 +119,7 @@ impl FaultyFile {
     }
 
     fn begin_write(&self, offset: u64, size: u64, starts_shard: bool) -> io::Result<&dyn File> {
+        self.is_synced.store(false, Ordering::Relaxed);
         if let Some(capacity) = self.injector.get_faults().capacity {
             let (file_size, range) = (self.inner.get_size()?, offset..offset + size);
             let is_preallocated = self.mode == OpenMode::ReadWrite;
@@ -160,6 +165,7 @@ impl File for FaultyFile {
 
     fn set_size(&self, size: u64) -> io::Result<()> {
         let file = self.begin_operation(Operation::Lookup)?;
+        self.is_synced.store(false, Ordering::Relaxed);
         if self.injector.get_faults().capacity.is_some() {
             let old_size = file.get_size()?;
             self.injector.state.lock().usage.record_resize(&self.path, old_size, size);
@@ -178,6 +184,7 @@ impl File for FaultyFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.begin_operation(Operation::Sync)?.sync_data()
+        let has_changes = !self.is_synced.swap(true, Ordering::Relaxed);
+        self.begin_operation(Operation::Sync { has_changes })?.sync_data()
     }
 }

@@ -27,7 +27,8 @@ pub struct Faults {
     pub latency: Option<Duration>,
     /// Bytes per second, shared by reads and writes. Zero is unlimited.
     pub bandwidth: Option<u64>,
-    /// How long each fsync occupies the disk, during which it transfers nothing.
+    /// How long each fsync occupies the disk, during which it transfers nothing. As on a hard disk,
+    /// repeating the fsync of an unchanged file takes no time.
     pub sync_time: Option<Duration>,
     /// The probability that a shard write is delayed, once, by `straggle_delay`.
     pub straggle_rate: Option<f64>,
@@ -93,7 +94,9 @@ enum Operation {
         size: u64,
         starts_shard: bool,
     },
-    Sync,
+    Sync {
+        has_changes: bool,
+    },
 }
 
 #[derive(Default)]
@@ -174,7 +177,10 @@ impl State {
         let mut latency = faults.latency.unwrap_or_default();
         let (service_time, is_queued) = match operation {
             Operation::Lookup => return Duration::ZERO,
-            Operation::Sync => (faults.sync_time.unwrap_or_default(), faults.sync_time.is_some()),
+            Operation::Sync { has_changes } => {
+                let sync_time = faults.sync_time.filter(|_| has_changes);
+                (sync_time.unwrap_or_default(), sync_time.is_some())
+            }
             Operation::Transfer { size, starts_shard } => {
                 if starts_shard && draw_event(faults.straggle_rate) {
                     latency += faults.straggle_delay.unwrap_or_default();

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::*;
+use crate::Faults;
 use crate::disk::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
 use crate::io::{Request, Transfer};
 use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
@@ -60,17 +61,6 @@ async fn one_failed_fsync_fails_its_whole_group_and_no_later_one() {
     assert_eq!(fixture.disk.get_report().load.backlog_bytes, 0);
 }
 
-/// Returns a file whose first fsync takes as long as on a hard disk.
-fn create_hard_disk_file() -> impl File {
-    let is_synced = AtomicBool::new(false);
-    FakeFile(move || {
-        if !is_synced.swap(true, SeqCst) {
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        Ok(())
-    })
-}
-
 #[tokio::test]
 async fn disk_uses_groups_only_while_it_seeks() {
     let fixture = Fixture::new().await;
@@ -86,12 +76,11 @@ async fn disk_uses_groups_only_while_it_seeks() {
     })
     .await;
     assert!(!is_shard_grouped().await);
-    wait_until(|| {
-        io.sync_and_measure(&create_hard_disk_file(), Some(Instant::now())).unwrap();
-        io.may_seek()
-    })
-    .await;
-    assert!(is_shard_grouped().await);
+    fixture.set_faults(Faults { sync_time: Some(Duration::from_millis(100)), ..Faults::default() });
+    for _ in 0..20 {
+        is_shard_grouped().await;
+    }
+    assert!(is_shard_grouped().await, "the write path has not measured its fsyncs");
 }
 
 #[tokio::test]
