@@ -37,7 +37,7 @@ pub use format::{
     Label, LabelFields, LabelV2, ScrubProgress, ShardFooter, UploadFile, parse_upload_name,
 };
 pub use inventory::Inventory;
-pub use io::{DiskIo, IoClass, MIN_LARGE_READ_BYTES};
+pub use io::{DiskIo, IoClass, MAX_HARD_DISK_BYTES_PER_SECOND, MIN_LARGE_READ_BYTES};
 pub use read_only::ReadOnlyDisk;
 pub use report::{
     DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::budget::DiskAccounts;
 use crate::volume::{DeviceErrors, Watcher};
 use crate::{
-    DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, FileSystem, Volume,
+    DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, File, FileSystem, Volume,
 };
 use queue::{JobId, Queue};
 
@@ -29,6 +29,9 @@ pub(crate) use slices::{Group, MAX_GROUP_BYTES};
 
 /// Only disks that seek get reads of this size, from readers whose read-ahead covers a wait.
 pub const MIN_LARGE_READ_BYTES: u64 = 2 << 20;
+
+/// A hard disk reads slower than this. It reports no more, because quicker reads came from a cache.
+pub const MAX_HARD_DISK_BYTES_PER_SECOND: u64 = 400_000_000;
 
 /// Whose share of the disk a job uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,9 +191,23 @@ impl DiskIo {
         receiver.await.unwrap_or_else(|_| Err(DiskError::Io("the job was aborted".into())))
     }
 
-    /// Lets the next large read start, because the drive has all commands of the running one, and will
-    /// finish them first.
-    pub(crate) fn allow_next_read(&self) {
+    /// Starts the large read of the calling job so that a hard disk needs one seek for it. The next
+    /// large read may start on return, because the drive has all commands and finishes them first.
+    pub(crate) fn start_large_read(&self, file: &dyn File, offset: u64, length: usize) {
+        let mut queue = self.0.queue.lock();
+        if !queue.slices.detector.may_seek() {
+            return;
+        }
+        // An fsync waits for the results of other fsyncs, which may hang.
+        let needs_flush =
+            std::mem::take(&mut queue.slices.has_cached_writes) && queue.count_running_jobs() == 1;
+        drop(queue);
+        if needs_flush {
+            // The drive would leave the read for its cached writes. On a file without changes, this
+            // only flushes the cache. The volume passes a failure on to the files that were written.
+            let _ = file.sync_data();
+        }
+        file.start_sequential_read(offset, length);
         self.0.queue.lock().allow_next_read();
         self.start_jobs();
     }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::rate::{RateEstimator, Sample};
 use super::slices::{Backlog, Group, Slices, compute_read_slice_time};
-use super::{IoClass, Request, Transfer};
+use super::{IoClass, MAX_HARD_DISK_BYTES_PER_SECOND, Request, Transfer};
 use crate::DiskLoad;
 use crate::budget::{Charge, Demand, DiskAccounts};
 
@@ -350,15 +350,19 @@ impl<J> Queue<J> {
         }
     }
 
-    pub fn has_running_jobs(&self) -> bool {
-        !self.running.is_empty()
+    pub fn count_running_jobs(&self) -> usize {
+        self.running.len()
     }
 
     pub fn get_load(&self, now: Instant) -> DiskLoad {
         let stalled_since = self.running.get(1).map(|job| job.started_at.max(self.job_finished_at));
+        let mut read_rate = self.read_rate.get_rate(now);
+        if let Some(rate) = read_rate.as_mut().filter(|_| self.slices.detector.is_known_to_seek()) {
+            rate.bytes_per_second = rate.bytes_per_second.min(MAX_HARD_DISK_BYTES_PER_SECOND);
+        }
         DiskLoad {
             write_rate: self.write_rate.get_rate(now),
-            read_rate: self.read_rate.get_rate(now),
+            read_rate,
             backlog_bytes: self.backlog_bytes,
             client_idle_time: self.client_active_at.map(|time| now - time),
             stall_age: now - stalled_since.unwrap_or(now),

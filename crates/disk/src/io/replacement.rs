@@ -42,7 +42,7 @@ impl DiskIo {
 
     /// Returns once no job is running.
     pub async fn wait_until_idle(&self) {
-        while self.0.queue.lock().has_running_jobs() {
+        while self.0.queue.lock().count_running_jobs() > 0 {
             sleep(IDLE_POLL_INTERVAL).await;
         }
     }

@@ -67,6 +67,8 @@ pub struct Slices {
     /// The bytes of the open group that were written since the last read.
     slice_bytes: u64,
     previous_group_bytes: u64,
+    /// Whether a write has started since the drive's cache was last flushed.
+    pub has_cached_writes: bool,
     /// Whether a small request waits for the end of the group.
     pub is_sync_urgent: bool,
 }
@@ -92,6 +94,7 @@ impl Slices {
             group: None,
             slice_bytes: 0,
             previous_group_bytes: 0,
+            has_cached_writes: false,
             is_sync_urgent: false,
         }
     }
@@ -138,6 +141,7 @@ impl Slices {
             Some(group) if transfer.is_write() => {
                 group.written_bytes += size;
                 self.slice_bytes += size + seek_cost;
+                self.has_cached_writes = true;
                 self.pacer.record_write(size, now);
             }
             Some(group) => {
@@ -209,6 +213,7 @@ impl Slices {
     /// Takes the group, whose fsyncs start now.
     pub fn begin_sync(&mut self) -> Option<Group> {
         (self.phase, self.slice_bytes, self.is_sync_urgent) = (Phase::Syncing, 0, false);
+        self.has_cached_writes = false;
         self.group.take().inspect(|group| self.previous_group_bytes = group.written_bytes)
     }
 

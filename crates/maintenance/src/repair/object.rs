@@ -16,12 +16,11 @@ use barrow_types::{
 use futures::{StreamExt, stream};
 
 use super::inventory::discard_damaged_shards;
-use super::rounds::Round;
+use super::rounds::{MAX_SHARDS_IN_FLIGHT, Round};
 use crate::repair_queue::Lane;
 
-/// A third of these read, within the node's memory for rebuilds. The others fill the group of shards
-/// that the disk commits next.
-const PART_CONCURRENCY: usize = 24;
+/// Smaller shards are limited only by the number of objects, and of shards for each.
+const MIN_COUNTED_SHARD_BYTES: u64 = 1 << 20;
 /// A retry ends after this many parts in a row have failed, and any other attempt after one.
 const MAX_FAILED_PART_COUNT: usize = 16;
 
@@ -117,7 +116,7 @@ impl<'a> ObjectRepair<'a> {
         let mut results = stream::iter(missing)
             .take_while(|_| ready(failure_count.load(Relaxed) < max_failure_count))
             .map(|part| self.rebuild_shard(part))
-            .buffer_unordered(PART_CONCURRENCY);
+            .buffer_unordered(MAX_SHARDS_IN_FLIGHT);
         let mut combined = Ok(Outcome::Finished);
         while let Some(result) = results.next().await {
             match result {
@@ -145,6 +144,8 @@ impl<'a> ObjectRepair<'a> {
 
     async fn rebuild_shard(&self, part: PartInfo) -> Result<Outcome, RepairError> {
         let (Round { replica, scan, .. }, upload) = (self.round, self.upload);
+        let is_counted = get_shard_length(&part) >= MIN_COUNTED_SHARD_BYTES;
+        let _permit = self.round.shard_permits.acquire_many(is_counted.into()).await;
         if !self.round.may_continue(self.register) {
             return Ok(Outcome::Unfinished);
         }

@@ -25,10 +25,13 @@ const SCAN_PAUSE_FACTOR: u32 = 50;
 /// time to recover before status names it.
 const DEFERRAL_DELAY: Duration = Duration::from_secs(10);
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
-/// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most half of them. So
-/// many small objects share their register commits, and large ones are finished two at a time.
+/// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most a quarter of them. So
+/// many small objects share their register commits, and large ones are finished four at a time.
 const PERMIT_COUNT: usize = 64;
-const BYTES_PER_PERMIT: u64 = 256 << 10;
+const BYTES_PER_PERMIT: u64 = 512 << 10;
+/// The shards that a round rebuilds at a time. A quarter of them read, within the node's memory for
+/// rebuilds. The others fill the group that the disk commits next.
+pub(super) const MAX_SHARDS_IN_FLIGHT: usize = 32;
 
 pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
     let worker = &replica.workers.register_worker("repair");
@@ -36,7 +39,9 @@ pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
         let tasks = wait_for_due_tasks(replica, worker, lane).await;
         let started_at = Instant::now();
         let scan = Mutex::new(scan_live_members(replica).await);
-        let round = Round { replica, lane, scan, worker, deadline: started_at + ROUND_DURATION };
+        let (deadline, shard_permits) =
+            (started_at + ROUND_DURATION, Semaphore::new(MAX_SHARDS_IN_FLIGHT));
+        let round = Round { replica, lane, scan, shard_permits, worker, deadline };
         let task_count = tokio::select! {
             biased;
             task_count = round.run_tasks(tasks) => task_count,
@@ -96,6 +101,8 @@ pub struct Round<'a> {
     pub replica: &'a MaintainedReplica,
     pub lane: Lane,
     pub scan: Mutex<SetScan>,
+    /// Only the shards of large parts take one.
+    pub shard_permits: Semaphore,
     worker: &'a Worker,
     deadline: Instant,
 }
@@ -149,7 +156,7 @@ impl Round<'_> {
                 return self.replica.repair_queue.set_lane(register, Lane::Retry);
             }
             let permit_count =
-                (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 2);
+                (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 4);
             let _permits = permits.acquire_many(permit_count as u32).await;
             if self.may_continue(register) {
                 self.run_task(register).await;

@@ -6,7 +6,9 @@
 use std::future::ready;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskLoad, DiskReport, DiskState, WriteEstimate};
+use barrow_disk::{
+    DiskError, DiskLoad, DiskReport, DiskState, MAX_HARD_DISK_BYTES_PER_SECOND, WriteEstimate,
+};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::Rejection;
 use barrow_protocol::messages::Ping;
@@ -31,7 +33,6 @@ const RETENTION: Duration = Duration::from_secs(5);
 const WRITE_IDLE_TIME: Duration = Duration::from_secs(2);
 /// A disk that readers avoid for its backlog sends no newer report, so they try it again after this.
 const READ_BACKLOG_LIFETIME: Duration = Duration::from_secs(2);
-const MAX_HARD_DISK_BYTES_PER_SECOND: u64 = 400_000_000;
 /// A busy hard disk reaches this even in small reads. At this rate a large one takes under 0.5 s.
 const MIN_HARD_DISK_BYTES_PER_SECOND: u64 = 10_000_000;
 
@@ -244,7 +245,7 @@ impl SetClient {
 
     /// Returns whether most members read as slowly as hard disks do, so that large reads pay.
     pub(crate) fn has_seeking_disks(&self) -> bool {
-        self.compute_read_rate().is_none_or(|rate| rate < MAX_HARD_DISK_BYTES_PER_SECOND)
+        self.compute_read_rate().is_none_or(|rate| rate <= MAX_HARD_DISK_BYTES_PER_SECOND)
     }
 
     /// Returns whether most members read fast enough that a client can wait for one large read.

@@ -32,9 +32,8 @@ pub(crate) fn read_range(
     offset: u64,
     size: u64,
 ) -> DiskResult<FileBytes> {
-    if size >= MIN_LARGE_READ_BYTES && io.may_seek() {
-        file.start_sequential_read(offset, size as usize);
-        io.allow_next_read();
+    if size >= MIN_LARGE_READ_BYTES {
+        io.start_large_read(file, offset, size as usize);
     }
     Ok(file.read_for_sending(offset, size as usize)?)
 }

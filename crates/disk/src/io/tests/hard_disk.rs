@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::io::queue::{JobId, Queue};
-use crate::io::{Group, IoClass, MAX_GROUP_BYTES, Request, Transfer};
+use crate::io::{
+    Group, IoClass, MAX_GROUP_BYTES, MAX_HARD_DISK_BYTES_PER_SECOND, Request, Transfer,
+};
 
 const SHARD_SIZE: u64 = 8 << 20;
 const MEDIA_RATE: f64 = 200e6;
@@ -152,6 +154,32 @@ fn saturated_disk_writes_full_groups_and_keeps_its_cache_short() {
     assert!(outcome.max_cache_time < SECOND / 4, "{outcome:?}");
     let reported_rate = model.queue.get_load(model.now).write_rate.unwrap().bytes_per_second;
     assert!((0.9..1.0).contains(&(reported_rate as f64 / MEDIA_RATE)), "{reported_rate} bytes/s");
+}
+
+#[test]
+fn groups_of_a_few_parts_in_flight_stay_equal_and_leave_writes_queued() {
+    // A part is acknowledged at the commit after its own, and its client then sends the next.
+    let (mut model, mut group_sizes) = (Model::new(), Vec::new());
+    model.submit_jobs(WRITE, 40);
+    for _ in 0..600 {
+        for size in model.advance_time(100 * STEP).group_sizes {
+            model.submit_jobs(WRITE, group_sizes.last().copied().unwrap_or(0));
+            group_sizes.push(size);
+        }
+    }
+    assert!(group_sizes[5..].iter().all(|size| (15..=18).contains(size)), "{group_sizes:?}");
+    let outcome = Outcome { group_sizes, ..Outcome::default() };
+    assert!(outcome.compute_write_share(60 * SECOND) > 0.92, "{outcome:?}");
+}
+
+#[test]
+fn hard_disk_does_not_report_the_rate_of_reads_from_a_cache() {
+    let mut model = Model::new();
+    model.rate = 100.0 * MEDIA_RATE;
+    model.submit_jobs(READ, 20);
+    model.advance_time(SECOND);
+    let rate = model.queue.get_load(model.now).read_rate.unwrap();
+    assert_eq!(rate.bytes_per_second, MAX_HARD_DISK_BYTES_PER_SECOND);
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl FileSystem for FaultyFileSystem {
             injector: self.injector.clone(),
             path: path.to_owned(),
             mode,
-            is_synced: AtomicBool::new(false),
+            is_synced: AtomicBool::new(mode == OpenMode::Read),
         }))
     }
 
