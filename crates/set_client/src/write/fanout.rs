@@ -108,11 +108,15 @@ impl Fanout {
     /// Decides which shards stay in memory after they are sent. It must precede the first payload.
     pub(crate) fn retain_shards(&mut self, is_retry: bool, health: SetHealth) {
         let healthy = self.states.unfinished - health.slow - health.failed;
-        // A retry may be its client's last attempt, and one with only 9 healthy streams has no spare.
-        let is_critical = is_retry || healthy.len() <= WRITE_QUORUM;
-        if is_critical || self.set.compute_median_backlog() >= MIN_RETENTION_BACKLOG {
+        // A retry may be its client's last attempt, and with 10 healthy streams it survives only one failure.
+        let is_critical = is_retry && healthy.len() <= WRITE_QUORUM + 1;
+        if is_critical
+            || healthy.len() <= WRITE_QUORUM
+            || self.set.compute_median_backlog() >= MIN_RETENTION_BACKLOG
+        {
             let byte_count = self.states.target.length * SET_SIZE as u64;
-            self.shared_reservation = self.set.resources.hints.reserve_part(byte_count);
+            self.shared_reservation =
+                self.set.resources.hints.reserve_part(byte_count, is_critical);
         }
         if self.shared_reservation.is_none() {
             healthy.iter().for_each(|member| self.buffers[member].release_sent_frames());

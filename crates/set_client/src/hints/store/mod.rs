@@ -111,6 +111,11 @@ impl StoreState {
         queues.map(|(_, queue)| queue.get_charged_bytes()).sum()
     }
 
+    /// Returns the most that retained parts may use. The rest is for the frames of lagging streams.
+    fn get_retention_limit(&self) -> u64 {
+        self.limit_bytes / 4 * 3
+    }
+
     /// Evicts hints until the store is within its limit, and returns whether that succeeded. The
     /// member that has been unhealthy for longest loses its hints first.
     fn evict_excess(&mut self) -> bool {
@@ -175,9 +180,13 @@ impl HintStore {
     }
 
     /// Reserves `byte_count` bytes for all shards of a part. They only insure against a failure, so
-    /// they get half of what is left by the hints that are likely to be delivered.
-    pub fn reserve_part(&self, byte_count: u64) -> Option<Reservation> {
+    /// they get half of what is left by the hints that are likely to be delivered. If a failure would
+    /// end the master, the part `is_critical` and displaces any hint.
+    pub fn reserve_part(&self, byte_count: u64, is_critical: bool) -> Option<Reservation> {
         self.reserve_within(byte_count, |state| {
+            if is_critical {
+                return state.get_retention_limit();
+            }
             let hint_bytes = state.count_bytes_of(|recipient, queue| {
                 queue.is_healthy || state.outages.is_recent(recipient)
             });
@@ -189,7 +198,7 @@ impl HintStore {
     /// budget, or would delay the stop of this node.
     pub fn should_drop_spare_streams(&self) -> bool {
         let state = self.0.lock();
-        state.is_draining || state.reserved_bytes > state.limit_bytes / 4 * 3
+        state.is_draining || state.reserved_bytes > state.get_retention_limit()
     }
 
     /// Returns `None` if all reservations together would exceed the result of `compute_limit`.

@@ -78,16 +78,17 @@ async fn reservations_and_running_deliveries_are_never_evicted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn retained_parts_displace_only_the_hints_of_a_long_outage() {
+async fn retained_part_displaces_only_the_hints_of_a_long_outage_unless_it_is_critical() {
     let store = HintStore::new(8 * HINT_BYTES);
     (1..=6).for_each(|number| insert_hint(&store, 0, 1, number));
-    assert!(store.reserve_part(2 * HINT_BYTES).is_none());
+    assert!(store.reserve_part(2 * HINT_BYTES, false).is_none());
     advance(Duration::from_mins(2)).await;
-    assert!(store.reserve_part(5 * HINT_BYTES).is_none());
-    assert!(store.reserve_part(4 * HINT_BYTES).is_some());
+    assert!(store.reserve_part(5 * HINT_BYTES, false).is_none());
+    assert!(store.reserve_part(4 * HINT_BYTES, false).is_some());
     assert_eq!(count_hints(&store, 0), 4);
     store.review_queue(create_recipient(0), true, Duration::MAX);
-    assert!(store.reserve_part(3 * HINT_BYTES).is_none());
+    assert!(store.reserve_part(3 * HINT_BYTES, false).is_none());
+    assert!(store.reserve_part(6 * HINT_BYTES, true).is_some());
 }
 
 #[tokio::test(start_paused = true)]
