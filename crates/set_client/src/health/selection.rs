@@ -13,7 +13,8 @@ use super::{SetHealth, compute_median_estimate, is_lagging};
 
 /// An upload skips a slow disk whose delay exceeds the median by its own value in this range. The
 /// upper end is below the delay at which admission stops, so optional shards never cause that.
-const MIN_LAG_TOLERANCE: Duration = Duration::from_secs(1);
+/// The lower end is above the delay up to which hints fill the queue of a disk that is catching up.
+const MIN_LAG_TOLERANCE: Duration = Duration::from_millis(1500);
 const MAX_LAG_TOLERANCE: Duration = Duration::from_secs(3);
 
 /// This node's view of how the members of a set keep up with writes.
@@ -132,7 +133,7 @@ mod tests {
     #[test]
     fn slow_disk_loses_whole_uploads_as_its_lag_grows() {
         let create = |seconds| create_load(&[(0, 50, seconds)], &[]);
-        for (seconds, expected) in [(5.0, 1.0), (6.0, 0.5), (7.1, 0.0)] {
+        for (seconds, expected) in [(5.0, 1.0), (6.25, 0.5), (7.1, 0.0)] {
             assert_share(create(seconds), 0, expected);
         }
         let mut pairs = list_selections(create(5.8)).zip(list_selections(create(6.2)));
