@@ -23,7 +23,7 @@ const PEER_RATE_RETENTION: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A disk is slow once it has lost this much time, compared with one at [`MIN_RATE_RATIO`]. The rate
 /// of a healthy disk dips for shorter, as during a checkpoint. See journal/false-exclusions.md.
-const SLOW_LOST_TIME: Duration = Duration::from_secs(1);
+const SLOW_LOST_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
     let worker = replica.workers.register_worker("speed-monitor");
@@ -121,17 +121,17 @@ mod tests {
 
     #[test]
     fn disk_is_slow_only_if_it_stays_both_slower_and_behind() {
-        assert!(classify_loads(&[(10, 1, 6)]));
-        assert!(classify_loads(&[(60, 1, 16)]));
-        assert!(!classify_loads(&[(60, 1, 8)]));
+        assert!(classify_loads(&[(10, 1, 11)]));
+        assert!(classify_loads(&[(60, 1, 32)]));
+        assert!(!classify_loads(&[(60, 1, 16)]));
         assert!(!classify_loads(&[(90, 100, 100)]));
         assert!(!classify_loads(&[(10, 0, 100)]));
-        assert!(!classify_loads(&[(10, 5, 4), (100, 5, 1), (10, 5, 4)]));
+        assert!(!classify_loads(&[(10, 5, 8), (100, 5, 1), (10, 5, 8)]));
     }
 
     #[test]
     fn slow_disk_recovers_by_its_rate_and_not_by_its_lag() {
-        assert!(classify_loads(&[(10, 1, 6), (50, 0, 10)]));
-        assert!(!classify_loads(&[(10, 1, 6), (95, 9, 1)]));
+        assert!(classify_loads(&[(10, 1, 11), (50, 0, 10)]));
+        assert!(!classify_loads(&[(10, 1, 11), (95, 9, 1)]));
     }
 }
