@@ -21,8 +21,7 @@ pub const MAX_HINT_SHARE_PERCENT: u8 = 50;
 pub struct OfferHints {
     pub gateway: NodeId,
     pub uploads: Vec<OfferedUpload>,
-    /// The size of the hints that are being sent.
-    pub sending_bytes: u64,
+    pub sending: HintAmount,
     /// The share of a saturated disk that the gateway requests for the hints of all gateways.
     pub share_percent: u8,
 }
@@ -33,14 +32,20 @@ pub struct OfferedUpload {
     pub upload: UploadRef,
     /// Includes the hints that are being sent.
     pub part_numbers: BTreeSet<PartNumber>,
-    /// The size of those that are not being sent.
-    pub waiting_bytes: u64,
+    /// Those that are not being sent.
+    pub waiting: HintAmount,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HintAmount {
+    pub count: u64,
+    pub bytes: u64,
 }
 
 /// The hints that the gateway may send now.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HintGrant {
-    /// The gateway starts hints of each upload until they have at least that many bytes.
+    /// Each upload with a number of hints.
     pub uploads: Vec<(UploadRef, u64)>,
 }
 

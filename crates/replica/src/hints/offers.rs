@@ -5,13 +5,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use barrow_disk::{DiskReport, STALL_THRESHOLD, WriteEstimate};
-use barrow_protocol::messages::{HintGrant, MAX_HINT_SHARE_PERCENT, OfferHints, OfferedUpload};
+use barrow_protocol::messages::{
+    HintAmount, HintGrant, MAX_HINT_SHARE_PERCENT, OfferHints, OfferedUpload,
+};
 use barrow_types::{NodeId, PartNumber, UploadRef};
 use tokio::time::Instant;
 
 /// Hints may fill the disk's write queue up to this delay, whatever their share. A shorter queue
 /// means that clients leave capacity unused.
 const SPARE_CAPACITY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the streams of small hints, and the queue that results from an overestimated rate.
+const MAX_SENDING_COUNT: u64 = 128;
 /// The shards of an awaited upload may be rebuilt if none of its hints has arrived for this long. It
 /// is twice the write delay of an overloaded disk.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,8 +35,8 @@ impl From<DiskReport> for WriteLoad {
 
 struct Offer {
     uploads: BTreeMap<UploadRef, OfferedUpload>,
-    /// The bytes that the gateway was sending at the time of the offer, and those that it was granted.
-    sending_bytes: u64,
+    /// The hints that the gateway was sending at the time of the offer, and those that it was granted.
+    sending: HintAmount,
     received_at: Instant,
 }
 
@@ -60,9 +64,9 @@ pub struct HintOffers {
 impl HintOffers {
     /// Records `offer`, and returns the hints that its gateway may send.
     pub fn record_offer(&mut self, offer: OfferHints, load: WriteLoad) -> HintGrant {
-        let OfferHints { gateway, uploads, sending_bytes, share_percent } = offer;
+        let OfferHints { gateway, uploads, sending, share_percent } = offer;
         let uploads = uploads.into_iter().map(|offered| (offered.upload, offered)).collect();
-        self.offers.insert(gateway, Offer { uploads, sending_bytes, received_at: Instant::now() });
+        self.offers.insert(gateway, Offer { uploads, sending, received_at: Instant::now() });
         self.remove_expired_entries();
 
         // A quorum may need all that a slow disk can write.
@@ -70,19 +74,27 @@ impl HintOffers {
             self.compute_limit(load.writes, if load.is_slow { 0 } else { share_percent });
         let awaited_limit_bytes = self.compute_limit(load.writes, MAX_HINT_SHARE_PERCENT);
         let queue = self.sort_uploads();
+        let sending_count = self.offers.values().map(|offer| offer.sending.count).sum();
+        let mut free_count = MAX_SENDING_COUNT.saturating_sub(sending_count);
         let offer = self.offers.get_mut(&gateway).expect("the offer was just inserted");
         let (mut grant, mut preceding_bytes) = (HintGrant::default(), 0);
         for (upload, waiting_bytes) in queue {
             let is_awaited = self.awaited.contains_key(&upload);
             let limit_bytes = if is_awaited { awaited_limit_bytes } else { limit_bytes };
-            if preceding_bytes >= limit_bytes {
+            if preceding_bytes >= limit_bytes || free_count == 0 {
                 break;
             }
-            if let Some(offered) = offer.uploads.get_mut(&upload) {
-                let granted_bytes = offered.waiting_bytes.min(limit_bytes - preceding_bytes);
-                offered.waiting_bytes -= granted_bytes;
-                offer.sending_bytes += granted_bytes;
-                grant.uploads.push((upload, granted_bytes));
+            if let Some(OfferedUpload { waiting, .. }) = offer.uploads.get_mut(&upload)
+                && let Some(mean_bytes) = waiting.bytes.checked_div(waiting.count)
+            {
+                let fitting_count = (limit_bytes - preceding_bytes).div_ceil(mean_bytes.max(1));
+                let count = fitting_count.min(waiting.count).min(free_count);
+                free_count -= count;
+                waiting.count -= count;
+                waiting.bytes -= count * mean_bytes;
+                offer.sending.count += count;
+                offer.sending.bytes += count * mean_bytes;
+                grant.uploads.push((upload, count));
             }
             preceding_bytes += waiting_bytes;
         }
@@ -94,10 +106,11 @@ impl HintOffers {
     /// bytes, because the disk is a holder only once it has all of an upload.
     fn sort_uploads(&self) -> Vec<(UploadRef, u64)> {
         let mut waiting_bytes = BTreeMap::<UploadRef, u64>::new();
-        for offered in self.offers.values().flat_map(|offer| offer.uploads.values()) {
-            *waiting_bytes.entry(offered.upload).or_default() += offered.waiting_bytes;
+        let uploads = self.offers.values().flat_map(|offer| offer.uploads.values());
+        for offered in uploads.filter(|offered| offered.waiting.count > 0) {
+            *waiting_bytes.entry(offered.upload).or_default() += offered.waiting.bytes;
         }
-        let mut queue = Vec::from_iter(waiting_bytes.into_iter().filter(|&(_, bytes)| bytes > 0));
+        let mut queue = Vec::from_iter(waiting_bytes);
         queue.sort_by_cached_key(|&(upload, bytes)| match self.awaited.contains_key(&upload) {
             true => (0, upload.id.nonce),
             false => (1, bytes),
@@ -112,7 +125,7 @@ impl HintOffers {
             |time: Duration| (time.as_secs_f64() * writes.bytes_per_second as f64) as u64;
         let queued_bytes = to_bytes(writes.delay);
         // The write delay omits shards whose bytes arrive slowly, so hints are counted separately.
-        let sending_bytes: u64 = self.offers.values().map(|offer| offer.sending_bytes).sum();
+        let sending_bytes: u64 = self.offers.values().map(|offer| offer.sending.bytes).sum();
         let hint_bytes = self.receiving_bytes.max(sending_bytes);
         let spare_bytes =
             to_bytes(SPARE_CAPACITY_DELAY).saturating_sub(queued_bytes.max(hint_bytes));
@@ -172,6 +185,8 @@ mod tests {
 
     use super::*;
 
+    const HINT_BYTES: u64 = 50;
+
     fn create_upload(nonce: u64) -> UploadRef {
         UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce } }
     }
@@ -192,12 +207,13 @@ mod tests {
         let describe_upload = |&(nonce, waiting_bytes): &(u64, u64)| OfferedUpload {
             upload: create_upload(nonce),
             part_numbers: [1].into(),
-            waiting_bytes,
+            waiting: HintAmount { count: waiting_bytes.div_ceil(HINT_BYTES), bytes: waiting_bytes },
         };
         let uploads = uploads.iter().map(describe_upload).collect();
-        let offer = OfferHints { gateway, uploads, sending_bytes: 0, share_percent: 10 };
+        let offer =
+            OfferHints { gateway, uploads, sending: HintAmount::default(), share_percent: 10 };
         let granted = offers.record_offer(offer, load).uploads.into_iter();
-        granted.map(|(upload, bytes)| (upload.id.nonce, bytes)).collect()
+        granted.map(|(upload, count)| (upload.id.nonce, count * HINT_BYTES)).collect()
     }
 
     #[tokio::test(start_paused = true)]
@@ -217,6 +233,7 @@ mod tests {
         assert!(offers.await_upload(create_upload(1)));
         assert!(offers.expects_hint(create_upload(1), 1, true));
         assert_eq!(get_granted_bytes(&mut offers, 4000, true), 2000);
+        assert_eq!(get_granted_bytes(&mut offers, 60_000, true), MAX_SENDING_COUNT * HINT_BYTES);
         advance(STALL_THRESHOLD).await;
         assert_eq!(get_granted_bytes(&mut offers, 4000, false), 400);
     }

@@ -55,9 +55,8 @@ pub struct Hint {
 }
 
 impl Hint {
-    /// Returns at least 1, so that a grant of bytes also covers an empty shard.
     pub fn get_length(&self) -> u64 {
-        self.frames.iter().map(|frame| frame.len() as u64).sum::<u64>().max(1)
+        self.frames.iter().map(|frame| frame.len() as u64).sum()
     }
 }
 
@@ -256,7 +255,7 @@ impl HintStore {
         OfferHints {
             gateway,
             uploads: queue.list_offered_uploads(),
-            sending_bytes: queue.get_sending_bytes(),
+            sending: queue.measure_hints(|is_sending| is_sending),
             share_percent: state.compute_share_percent(recipient),
         }
     }
@@ -287,7 +286,7 @@ impl HintStore {
         let state = self.0.lock();
         let queues =
             state.queues.iter().filter(|(_, queue)| !queue.is_suspended() && !queue.is_empty());
-        queues.map(|(&recipient, queue)| (recipient, queue.count_shard_bytes())).collect()
+        queues.map(|(&recipient, queue)| (recipient, queue.measure_hints(|_| true).bytes)).collect()
     }
 
     fn change_queue<T>(&self, recipient: Recipient, change: impl FnOnce(&mut HintQueue) -> T) -> T {

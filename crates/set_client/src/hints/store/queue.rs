@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_protocol::messages::{HintGrant, OfferedUpload};
+use barrow_protocol::messages::{HintAmount, HintGrant, OfferedUpload};
 use barrow_types::{MemberIndex, PartNumber, PartVersion, UploadRef};
 use tokio::time::Instant;
 
@@ -33,6 +33,13 @@ struct UploadHints {
     extended_at: Instant,
 }
 
+fn measure_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> HintAmount {
+    entries.fold(HintAmount::default(), |total, entry| HintAmount {
+        count: total.count + 1,
+        bytes: total.bytes + entry.hint.get_length(),
+    })
+}
+
 pub struct HintQueue {
     member: MemberIndex,
     /// Whether the member is neither slow nor failed.
@@ -43,7 +50,6 @@ pub struct HintQueue {
     charged_bytes: u64,
     /// The number of entries that are not being sent.
     waiting_count: usize,
-    sending_bytes: u64,
 }
 
 impl HintQueue {
@@ -55,7 +61,6 @@ impl HintQueue {
             uploads: BTreeMap::new(),
             charged_bytes: 0,
             waiting_count: 0,
-            sending_bytes: 0,
         }
     }
 
@@ -75,13 +80,10 @@ impl HintQueue {
         self.charged_bytes
     }
 
-    pub fn count_shard_bytes(&self) -> u64 {
+    /// Measures the hints for which `is_selected` holds. It gets whether the hint is being sent.
+    pub fn measure_hints(&self, is_selected: fn(bool) -> bool) -> HintAmount {
         let entries = self.uploads.values().flat_map(|upload| upload.entries.values());
-        entries.map(|entry| entry.hint.get_length()).sum()
-    }
-
-    pub fn get_sending_bytes(&self) -> u64 {
-        self.sending_bytes
+        measure_entries(entries.filter(|entry| is_selected(entry.is_sending)))
     }
 
     fn build_key(&self, upload: UploadRef) -> UploadKey {
@@ -141,7 +143,7 @@ impl HintQueue {
             OfferedUpload {
                 upload,
                 part_numbers: hints.entries.keys().map(|&(number, _)| number).collect(),
-                waiting_bytes: waiting.map(|entry| entry.hint.get_length()).sum(),
+                waiting: measure_entries(waiting),
             }
         };
         let upload_count = if self.is_suspended() { 0 } else { MAX_OFFERED_UPLOADS };
@@ -151,19 +153,14 @@ impl HintQueue {
     /// Marks the hints that `grant` permits as being sent, and returns them grouped by upload.
     pub fn start_deliveries(&mut self, grant: &HintGrant) -> Vec<Hint> {
         let mut hints = Vec::new();
-        for &(upload, limit_bytes) in &grant.uploads {
+        for &(upload, count) in &grant.uploads {
             let key = self.build_key(upload);
             let Some(upload_hints) = self.uploads.get_mut(&key) else { continue };
-            let mut waiting = upload_hints.entries.values_mut().filter(|entry| !entry.is_sending);
-            let mut started_bytes = 0;
-            while started_bytes < limit_bytes
-                && let Some(entry) = waiting.next()
-            {
+            let waiting = upload_hints.entries.values_mut().filter(|entry| !entry.is_sending);
+            for entry in waiting.take(count as usize) {
                 entry.is_sending = true;
-                started_bytes += entry.hint.get_length();
                 hints.push(entry.hint.clone());
             }
-            self.sending_bytes += started_bytes;
         }
         self.waiting_count -= hints.len();
         hints
@@ -182,7 +179,6 @@ impl HintQueue {
         entry.is_sending = false;
         entry.failure_count += u8::from(has_failed);
         self.waiting_count += 1;
-        self.sending_bytes -= hint.get_length();
         let is_finished = !has_failed || entry.failure_count >= MAX_FAILURE_COUNT;
         if is_finished {
             self.remove_waiting_hint(key, attempt);

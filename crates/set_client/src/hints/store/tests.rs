@@ -32,7 +32,7 @@ fn count_hints(store: &HintStore, member: MemberIndex) -> usize {
 }
 
 fn create_grant(hint_count: u64) -> HintGrant {
-    HintGrant { uploads: vec![(create_upload(1), hint_count * HINT_BYTES)] }
+    HintGrant { uploads: vec![(create_upload(1), hint_count)] }
 }
 
 #[tokio::test(start_paused = true)]
