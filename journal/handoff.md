@@ -1,6 +1,6 @@
 # Hinted handoff
 
-[The write path](../docs/write-path.md#hints) describes the mechanism. This file has the reasons, the numbers and what is missing.
+This file has the reasons and numbers of the first version. [lagging-disks.md](lagging-disks.md) has the second, and what is still missing.
 
 ## The problem
 
@@ -99,7 +99,7 @@ A full disk gets no shard of a part, but still gets its marker. The sweep skippe
   The field was seen falling from 60 to 6 in a manual run, and no cluster test reads it.
 - The tests in `hints.rs` read metrics that 0.4.0 lacks, so they cannot pass on it. No mutation yet removes a single rule from them.
 
-## What remains
+## What remained
 
 1. **Holders at publication on a saturated set.** Try giving the largest share to the disk that would be the tenth holder, and delivering
    the hints of the uploads with the fewest holders first. Measure the time that masters spend below 10 holders, not only the count at publication.

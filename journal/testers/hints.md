@@ -75,3 +75,18 @@ It removes no test, and changes no assertion or limit.
 - One gateway's `sending_bytes` count against the grant of all others (`offers.rs:88`), so a slow link may block their hints too.
 - A healthy disk gets the oldest upload first, and not the one with the fewest holders, while all offered shards are closed to repair.
 - If `AwaitHints` times out after 1 s, Complete's claims get `Busy`, and the manifest may fail on that disk.
+
+## Outcomes
+
+| Find | Outcome | Test |
+|---|---|---|
+| 1. Hints block the repair of a slow disk | Fixed: an offer to a slow disk blocks a rebuild only while a Complete waits for it, and then gets half of the disk | `hints::hints_that_a_slow_disk_has_no_capacity_for_do_not_block_its_repair` |
+| 2. A slow link blocks rebuilds | Fixed: after one late delivery, the gateway offers nothing to that disk for 30 s | The simulation's `gateway_with_a_slow_link_does_not_keep_repair_from_rebuilding_its_hints` |
+| 3. `can-stop` ignores hints | Fixed: it refuses while they need over half of the drain timeout | `hints::can_stop_waits_for_hints_that_would_outlast_the_drain` |
+| Status and simulation | Both forms of status show the offered hints. A disk that is down shows none | The simulation's `late_hint_of_a_replaced_part_does_not_bring_that_part_back`. No test reads status |
+| `create_uploads_with_seven_holders` | It restarts the gateway | |
+| Lead: copies for dead disks leave retries no memory | They are evicted as hints, and a retry with few healthy disks displaces those | Unit tests of the store |
+| Lead: a slow link's hints count against other gateways | Still true, until that delivery times out after about 3 s | None |
+| Lead: the oldest upload goes first | The upload of which the disk lacks the least goes first. The number of holders is still not considered | A unit test of `offers.rs` |
+| Lead: `AwaitHints` times out | Complete keeps waiting unless the disk has failed, and asks again before it stores the manifest | None |
+| Lead: moves and resets while hints exist | Not tested beyond the simulation's random seeds | |
