@@ -234,9 +234,6 @@ impl HintStore {
 
     /// Records the health of `recipient`, and removes its hints that are older than `max_age`.
     pub fn review_queue(&self, recipient: Recipient, is_healthy: bool, max_age: Duration) {
-        if is_healthy {
-            self.0.lock().outages.record_recovery(recipient);
-        }
         self.change_queue(recipient, |queue| {
             queue.is_healthy = is_healthy;
             count_discarded_hints("expired", queue.remove_expired_hints(max_age));

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Recipient;
 
 /// An outage is recent for this long after its start, and has ended this long after its last hint.
+/// The few shards that a disk misses just after its return are thus no new fault.
 const OUTAGE_PERIOD: Duration = Duration::from_mins(1);
 
 struct Outage {
@@ -30,10 +31,6 @@ impl Outages {
         let current = self.0.get(&recipient).filter(|outage| now < outage.ends_at);
         let started_at = current.map_or(now, |outage| outage.started_at);
         self.0.insert(recipient, Outage { started_at, ends_at: now + OUTAGE_PERIOD });
-    }
-
-    pub fn record_recovery(&mut self, recipient: Recipient) {
-        self.0.entry(recipient).and_modify(|outage| outage.ends_at = Instant::now());
     }
 
     /// Panics unless `recipient` has had a hint, as do the other queries.
