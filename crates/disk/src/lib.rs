@@ -38,7 +38,7 @@ pub use format::{
 };
 pub use inventory::Inventory;
 pub use io::{DiskIo, IoClass, MAX_HARD_DISK_BYTES_PER_SECOND, MIN_LARGE_READ_BYTES};
-pub use read_only::ReadOnlyDisk;
+pub use read_only::{ReadOnlyDisk, StoredShards};
 pub use report::{
     DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,
 };

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use barrow_buffer::FileBytes;
 use barrow_types::{ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::disk::uploads::reader::{check_read_range, read_range};
 use crate::disk::uploads::records::read_manifest_file;
@@ -15,6 +16,15 @@ use crate::format::{get_prefix_path, get_upload_path, parse_upload_name};
 use crate::io::{Request, Transfer};
 use crate::registers::ReadOnlyRegisters;
 use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, OpenMode, UploadFile};
+
+/// The committed shards of one upload.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredShards {
+    /// Each with the number of its inode. XFS and ext4 allocate inodes and blocks in about the same
+    /// order, so reading the shards in that order saves seeks.
+    pub parts: Vec<(u64, PartInfo)>,
+    pub has_manifest: bool,
+}
 
 /// A cheap handle to the files of a disk. It takes no lock, so nothing else may change them.
 #[derive(Clone)]
@@ -46,6 +56,22 @@ impl ReadOnlyDisk {
             Ok(ignore_error(ErrorKind::NotFound, file_system.list_directory(&path))?)
         });
         Ok(names.await?.iter().flatten().filter_map(|name| UploadFile::parse_name(name)).collect())
+    }
+
+    pub async fn list_shards(&self, upload: UploadRef) -> DiskResult<StoredShards> {
+        let path = self.0.prefix.clone() + &get_upload_path(upload);
+        let entries = self.0.io.run_job(IoClass::Metadata, move |file_system| {
+            Ok(ignore_error(ErrorKind::NotFound, file_system.list_inodes(&path))?)
+        });
+        let mut shards = StoredShards::default();
+        for (inode, name) in entries.await?.unwrap_or_default() {
+            match UploadFile::parse_name(&name) {
+                Some(UploadFile::Shard(part)) => shards.parts.push((inode, part)),
+                Some(UploadFile::Manifest(_)) => shards.has_manifest = true,
+                _ => {}
+            }
+        }
+        Ok(shards)
     }
 
     /// Lists the uploads whose register id starts with `first_byte`.

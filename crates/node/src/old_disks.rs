@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::{
-    DiskError, DiskIo, DiskResult, DiskState, Inventory, Label, ReadOnlyDisk, ShardFooter, Volume,
-    parse_retired_directory,
+    DiskError, DiskIo, DiskResult, DiskState, Inventory, Label, ReadOnlyDisk, ShardFooter,
+    StoredShards, Volume, parse_retired_directory,
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
-    CheckOldDatabase, DiskScan, FindDisksOfAnyCluster, FindOldDisks, ListOldFiles, ListOldUploads,
-    OldDisk, OldVolume, ReadOldManifest, ReadOldRegisters, ReadOldShard, ScanOldIndex,
+    CheckOldDatabase, DiskScan, FindDisksOfAnyCluster, FindOldDisks, ListOldFiles, ListOldShards,
+    ListOldUploads, OldDisk, OldVolume, ReadOldManifest, ReadOldRegisters, ReadOldShard,
+    ScanOldIndex,
 };
 use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
 use barrow_protocol::selection::{Position, Selection};
@@ -269,6 +270,12 @@ impl NodeHandler<ReadOldRegisters> for Node {
 impl NodeHandler<ListOldUploads> for Node {
     async fn handle_call(self: &Arc<Self>, call: ListOldUploads) -> DiskResult<Vec<UploadRef>> {
         self.open_old_disk(&call.disk).await?.list_uploads(call.first_byte).await
+    }
+}
+
+impl NodeHandler<ListOldShards> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ListOldShards) -> DiskResult<StoredShards> {
+        self.open_old_disk(&call.disk).await?.list_shards(call.upload).await
     }
 }
 

@@ -80,6 +80,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<ExchangeMembership>();
     router.add_node_call::<SurveyNode>();
     router.add_node_call::<ListOldUploads>();
+    router.add_node_call::<ListOldShards>();
 
     router.add_node_call::<FindDisksOfAnyCluster>();
     router.add_node_call::<FindOldDisks>();

@@ -31,7 +31,8 @@ pub enum MoveCause {
     NodeOutage,
     /// An operator has drained the disk.
     Drain,
-    /// Another disk gives the set a better tolerance for the loss of a node or rack.
+    /// Another disk gives the set a better tolerance for the loss of a node or rack, or replaces a
+    /// full disk that is smaller than its peers.
     Tolerance,
     /// `barrow admin create-sets` needs the disk for a new set, or has given it a member of one.
     NewSet,

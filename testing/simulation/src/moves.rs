@@ -25,7 +25,7 @@ use crate::operations::buckets::create_bucket;
 use crate::operations::status::get_status;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
-use crate::world::{Snapshot, World};
+use crate::world::{Drive, Snapshot, World};
 
 const WINDOW: Duration = Duration::from_secs(30);
 
@@ -196,7 +196,10 @@ async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
                 _ = abort_repaired_uploads(workload, bucket).await?;
             }
         }
+        // Status does not show a drive that has only just died.
+        let has_dead_member = world.sets.iter().flat_map(|set| &set.drives).any(Drive::is_dead);
         let is_settled = moves.takeovers.is_empty()
+            && !has_dead_member
             && moves.drains.is_empty()
             && moves.pending_set_count == 0
             && !is_erasing;

@@ -189,6 +189,17 @@ async fn returned_disk_restores_masters_that_have_too_few_other_shards() -> Resu
 }
 
 #[tokio::test]
+async fn small_disk_that_is_full_gives_its_member_to_a_larger_spare() -> Result<()> {
+    let (cluster, client) = start_with_masters(configure_spares()).await?;
+    cluster.set_fault("node5/disk0", "--capacity 8MiB").await?;
+    let content = Content::new(9, 64 * MIB);
+    client.upload_object(BUCKET, "large", content, MIB).await?;
+    assert_eq!(wait_for_takeover(&cluster, "node5/disk0").await?, "node5/spare0");
+    cluster.kill_nodes(0..4).await?;
+    Ok(cluster.create_client().verify_object(BUCKET, "large", content).await?)
+}
+
+#[tokio::test]
 async fn rack_that_is_cut_off_uses_no_spare() -> Result<()> {
     let (mut cluster, _) = start_with_masters(configure_spares()).await?;
     cluster.run_command(&["admin", "suspend-spares"]).await?;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZero;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Once, OnceLock, Weak};
 
@@ -151,6 +151,12 @@ impl FileSystem for LocalFileSystem {
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
         fs::read_dir(self.root.join(path))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn list_inodes(&self, path: &str) -> io::Result<Vec<(u64, String)>> {
+        fs::read_dir(self.root.join(path))?
+            .map(|entry| entry.map(|it| (it.ino(), it.file_name().to_string_lossy().into_owned())))
             .collect()
     }
 

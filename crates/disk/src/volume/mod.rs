@@ -60,6 +60,10 @@ pub trait FileSystem: Send + Sync + 'static {
     fn create_directory(&self, path: &str) -> io::Result<()>;
     /// Returns the names of the entries, in any order.
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
+    /// Like [`Self::list_directory`], with the number of each entry's inode, or 0 if there is none.
+    fn list_inodes(&self, path: &str) -> io::Result<Vec<(u64, String)>> {
+        Ok(self.list_directory(path)?.into_iter().map(|name| (0, name)).collect())
+    }
     fn sync_directory(&self, path: &str) -> io::Result<()>;
     /// Removes an empty directory.
     fn remove_directory(&self, path: &str) -> io::Result<()>;

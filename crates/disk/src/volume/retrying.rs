@@ -94,6 +94,10 @@ impl FileSystem for Retrying {
         add_path(path, retry_operation(&self.errors, || self.device.list_directory(path)))
     }
 
+    fn list_inodes(&self, path: &str) -> io::Result<Vec<(u64, String)>> {
+        add_path(path, retry_operation(&self.errors, || self.device.list_inodes(path)))
+    }
+
     fn sync_directory(&self, path: &str) -> io::Result<()> {
         add_path(
             path,

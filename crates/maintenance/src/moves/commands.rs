@@ -29,8 +29,6 @@ pub enum MoveError {
     RemovalRefused { reasons: Vec<String> },
     #[error("no set can be formed, because {0}")]
     NoSet(SetObstacle),
-    #[error("sets are planned only while all nodes and spares answer; see `barrow admin status`")]
-    SurveyIncomplete,
     #[error(transparent)]
     Store(#[from] StoreError),
 }

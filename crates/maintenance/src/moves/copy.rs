@@ -4,16 +4,18 @@
 //! the usual rules, so a shard that is skipped here, or stored too late, is restored then.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use barrow_disk::DiskError;
 use barrow_erasure::PartLayout;
-use barrow_protocol::messages::{ListOldFiles, ListOldUploads, OldDisk};
+use barrow_protocol::messages::{ListOldShards, ListOldUploads, OldDisk};
 use barrow_protocol::records::PlannedMove;
 use barrow_protocol::reports::CopyProgress;
 use barrow_replica::{CopyError, DiskSlot, ShardCopier};
 use barrow_set_client::CallError;
-use barrow_types::{PartInfo, UploadRef};
+use barrow_types::{Limit, PartInfo, UploadRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -26,12 +28,15 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_PASS_DURATION: Duration = Duration::from_secs(5);
 /// The shards between their read and their commit. A hard disk commits them in groups, and the source
 /// must not wait for that.
-const MAX_PIPELINE_BYTES: u64 = 256 << 20;
+const MAX_PIPELINE_BYTES: u64 = 384 << 20;
 const MAX_PIPELINE_SHARD_COUNT: usize = 128;
 /// The drains to one node divide this memory, but each gets at least [`MIN_PIPELINE_BYTES`].
 const NODE_PIPELINE_BYTES: u64 = 1 << 30;
 const MIN_PIPELINE_BYTES: u64 = 32 << 20;
 const LISTING_CONCURRENCY: usize = 4;
+/// The uploads whose shards are sorted together. It exceeds the masters that a set receives at a time,
+/// whose shards alternate on the disk.
+const BATCH_UPLOAD_COUNT: Limit<usize> = Limit::new(32, 2);
 
 pub(super) struct DrainCopy<'a> {
     slot: &'a DiskSlot<MaintainedReplica>,
@@ -44,10 +49,12 @@ pub(super) struct DrainCopy<'a> {
     finished_uploads: Mutex<BTreeSet<UploadRef>>,
 }
 
-/// The shards of one upload that the target lacks.
-struct MissingShards {
+/// A shard that the target lacks.
+struct MissingShard {
     upload: UploadRef,
-    parts: Vec<PartInfo>,
+    part: PartInfo,
+    /// The share of the pass's uploads that is done with this shard.
+    pass_fraction: f64,
 }
 
 impl<'a> DrainCopy<'a> {
@@ -105,81 +112,95 @@ impl<'a> DrainCopy<'a> {
         self.slot.update_spare_status(|status| status.copy = Some(*progress));
     }
 
+    /// Copies the shards in about the order in which the source has written them.
     async fn run_pass(&self) -> Result<(), CopyError> {
         let source = &self.copier.find_source(self.drain.source).await?;
-        let started_at = Instant::now();
-        let published = Mutex::new(Vec::new());
-        let listings = stream::iter(0..=u8::MAX).map(|byte| self.list_uploads(source, byte));
-        let uploads = flatten_lists(listings.buffered(LISTING_CONCURRENCY));
-        let missing = uploads.map_ok(|upload| self.list_missing_shards(source, upload, &published));
-        let shards = missing.try_buffered(LISTING_CONCURRENCY).map_ok(|missing| {
-            Vec::from_iter(missing.parts.into_iter().map(|part| (missing.upload, part)))
-        });
-        let copy_shard = |(upload, part)| self.copy_shard(source, upload, part, started_at);
-        flatten_lists(shards).try_for_each_concurrent(MAX_PIPELINE_SHARD_COUNT, copy_shard).await?;
-        self.finished_uploads.lock().extend(published.into_inner());
+        let uploads = self.list_uploads(source).await?;
+        let (published, first_copy) = (&Mutex::default(), &OnceLock::new());
+        let list_batch = |start: usize| {
+            let batch = start..uploads.len().min(start + BATCH_UPLOAD_COUNT.get());
+            self.list_missing_shards(source, &uploads, batch, published)
+        };
+        let starts = stream::iter((0..uploads.len()).step_by(BATCH_UPLOAD_COUNT.get()));
+        let batches = starts.then(list_batch).boxed();
+        let shards = batches.map_ok(|shards| stream::iter(shards).map(Ok)).try_flatten().boxed();
+        let copy_shard = |shard| self.copy_shard(source, shard, first_copy);
+        shards.try_for_each_concurrent(MAX_PIPELINE_SHARD_COUNT, copy_shard).await?;
+        self.finished_uploads.lock().extend(published.lock().drain(..));
         Ok(())
     }
 
-    async fn list_uploads(
-        &self,
-        source: &OldDisk,
-        first_byte: u8,
-    ) -> Result<Vec<UploadRef>, CopyError> {
-        let call = ListOldUploads { disk: source.clone(), first_byte };
-        let mut uploads = skip_damage(self.copier.call_source(source, &call).await)?;
+    /// Returns the uploads that may have further shards, in the order of their creation.
+    async fn list_uploads(&self, source: &OldDisk) -> Result<Vec<UploadRef>, CopyError> {
+        let list_prefix = |first_byte| async move {
+            let call = ListOldUploads { disk: source.clone(), first_byte };
+            skip_damage(self.copier.call_source(source, &call).await)
+        };
+        let lists = stream::iter(0..=u8::MAX).map(list_prefix).buffered(LISTING_CONCURRENCY);
+        let mut uploads = lists.boxed().try_concat().await?;
         uploads.retain(|upload| !self.finished_uploads.lock().contains(upload));
-        uploads.sort_unstable();
+        // The nonce of a multipart upload begins with the time.
+        uploads.sort_unstable_by_key(|&upload| (upload.id.nonce, upload));
         Ok(uploads)
     }
 
-    /// Adds `upload` to `published` if the source has its manifest.
+    /// Returns what the target lacks of the `batch` of `uploads`, in the order of the source's inodes.
+    /// Adds the uploads whose manifest the source has to `published`.
     async fn list_missing_shards(
         &self,
         source: &OldDisk,
-        upload: UploadRef,
+        uploads: &[UploadRef],
+        batch: Range<usize>,
         published: &Mutex<Vec<UploadRef>>,
-    ) -> Result<MissingShards, CopyError> {
-        let call = ListOldFiles { disk: source.clone(), upload };
-        let files = skip_damage(self.copier.call_source(source, &call).await)?;
-        let own =
-            self.copier.disk.get_unsynced_inventory(upload).await.map_err(CopyError::Target)?;
-        published.lock().extend((!files.manifests.is_empty()).then_some(upload));
-        let mut parts = files.committed;
-        parts.retain(|part| own.committed.binary_search(part).is_err());
-        Ok(MissingShards { upload, parts })
+    ) -> Result<Vec<MissingShard>, CopyError> {
+        let list_upload = |index: usize| async move {
+            let upload = uploads[index];
+            let call = ListOldShards { disk: source.clone(), upload };
+            let stored = skip_damage(self.copier.call_source(source, &call).await)?;
+            let own = self.copier.disk.get_unsynced_inventory(upload).await;
+            let own = own.map_err(CopyError::Target)?;
+            published.lock().extend(stored.has_manifest.then_some(upload));
+            let parts = stored.parts.into_iter();
+            let missing = parts.filter(|(_, part)| own.committed.binary_search(part).is_err());
+            Ok::<_, CopyError>(Vec::from_iter(missing.map(|(inode, part)| (inode, upload, part))))
+        };
+        let lists = stream::iter(batch.clone()).map(list_upload).buffered(LISTING_CONCURRENCY);
+        let mut shards = lists.boxed().try_concat().await?;
+        shards.sort_unstable();
+        let uploads_per_shard = batch.len() as f64 / shards.len() as f64;
+        let describe_shard = |(count, (_, upload, part))| {
+            let upload_count = batch.start as f64 + f64::from(count) * uploads_per_shard;
+            MissingShard { upload, part, pass_fraction: upload_count / uploads.len() as f64 }
+        };
+        Ok((1u32..).zip(shards).map(describe_shard).collect())
     }
 
+    /// `first_copy` gets the time and the fraction at which the pass has copied its first shard.
     async fn copy_shard(
         &self,
         source: &OldDisk,
-        upload: UploadRef,
-        part: PartInfo,
-        pass_started_at: Instant,
+        MissingShard { upload, part, pass_fraction }: MissingShard,
+        first_copy: &OnceLock<(Instant, f64)>,
     ) -> Result<(), CopyError> {
         let length = PartLayout::new(part.size).get_shard_length();
         let _permits = self.pipeline.acquire_many(length.min(MIN_PIPELINE_BYTES) as u32).await;
         let result = self.copier.copy_shard(source, upload, part).await;
         let copied_bytes = skip_damage(result.map(|()| length))?;
-        // Register ids are hashes, so a pass finds the uploads evenly spread over them.
-        let [high, low, ..] = upload.register.0;
-        let fraction = (f64::from(u16::from_be_bytes([high, low])) + 1.0) / 65536.0;
-        let remaining = pass_started_at.elapsed().as_secs_f64() * (1.0 - fraction) / fraction;
+        let &(first_time, first_fraction) =
+            first_copy.get_or_init(|| (Instant::now(), pass_fraction));
+        let remaining_seconds = (pass_fraction > first_fraction).then(|| {
+            let remaining_ratio = (1.0 - pass_fraction) / (pass_fraction - first_fraction);
+            (first_time.elapsed().as_secs_f64() * remaining_ratio) as u64
+        });
         self.update_progress(|progress| {
             progress.has_timed_out = false;
             progress.copied_bytes += copied_bytes;
-            progress.completed_fraction = progress.completed_fraction.max(fraction);
-            progress.remaining_seconds = Some(remaining as u64);
+            progress.completed_fraction = progress.completed_fraction.max(pass_fraction);
+            progress.remaining_seconds = remaining_seconds;
         });
         self.slot.update_spare_status(|status| status.error = None);
         Ok(())
     }
-}
-
-fn flatten_lists<T>(
-    lists: impl futures::Stream<Item = Result<Vec<T>, CopyError>>,
-) -> impl futures::Stream<Item = Result<T, CopyError>> {
-    lists.map_ok(|list| stream::iter(list).map(Ok)).try_flatten()
 }
 
 /// Takes a file or directory that the source has deleted or cannot read for an empty one. Bad sectors

@@ -38,8 +38,8 @@ enum Condition {
     OutOfService,
     /// Its disk is slow or returns errors, whether or not it is in service.
     Unreliable,
-    /// A spare would give its set a better tolerance.
-    Concentrated,
+    /// A spare would give its set a better tolerance, or the space that its disk lacks.
+    Improvable,
     /// The target of its drain cannot take it.
     TargetUnusable,
     /// It is being drained, and a rebuild would be faster than the copy.
@@ -77,11 +77,9 @@ fn list_conditions(survey: &Survey) -> BTreeSet<(DiskId, Condition)> {
             .status
             .as_ref()
             .is_some_and(|disk| disk.is_persistently_slow() || disk.has_recent_errors);
-        let is_concentrated = member.role.epoch > 0
-            && plan.rate_fit(member, member.disk) != Fit::KeepsTolerance
-            && plan
-                .list_free_spares()
-                .any(|spare| plan.rate_fit(member, spare) == Fit::KeepsTolerance);
+        let is_full = member.status.as_ref().is_some_and(|disk| disk.is_full);
+        let is_improvable = (is_full || plan.is_concentrated(member))
+            && plan.list_free_spares().any(|spare| plan.is_improvement(member, spare));
         let drain = survey.record.drains.get(&member.disk);
         let states = [
             (
@@ -89,7 +87,7 @@ fn list_conditions(survey: &Survey) -> BTreeSet<(DiskId, Condition)> {
                 member.is_out_of_service() && plan.check_outage(member).is_ok(),
             ),
             (Condition::Unreliable, is_unreliable),
-            (Condition::Concentrated, is_concentrated),
+            (Condition::Improvable, is_improvable),
             (
                 Condition::TargetUnusable,
                 drain.is_some_and(|drain| !plan.is_target_usable(member, drain.target)),
@@ -228,7 +226,7 @@ impl<'a> Pass<'a> {
             && !self.survey.list_peers(member).any(is_refilling)
     }
 
-    /// Drains working disks that are unreliable or concentrated, if their sets can spare them.
+    /// Drains working disks that are unreliable or that a spare would improve on, if their sets can spare them.
     fn add_automatic_drains(&mut self) {
         for member in self.survey.list_members() {
             let record = &self.plan.record;
@@ -236,7 +234,7 @@ impl<'a> Pass<'a> {
                 |condition, duration| self.timers.has_lasted(member, condition, duration);
             let cause = if has_lasted(Condition::Unreliable, self.delay + ERROR_RETENTION) {
                 MoveCause::DiskFault
-            } else if has_lasted(Condition::Concentrated, self.delay) {
+            } else if has_lasted(Condition::Improvable, self.delay) {
                 MoveCause::Tolerance
             } else {
                 continue;
@@ -261,9 +259,7 @@ impl<'a> Pass<'a> {
                 continue;
             }
             let Ok(planned) = self.plan.plan_move(member, cause) else { continue };
-            if cause == MoveCause::DiskFault
-                || self.plan.rate_fit(member, planned.target) == Fit::KeepsTolerance
-            {
+            if cause == MoveCause::DiskFault || self.plan.is_improvement(member, planned.target) {
                 self.plan.record.drains.insert(member.disk, planned);
             }
         }

@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use barrow_placement::Fit;
 use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove};
 use barrow_protocol::reports::{Obstacle, SpareState};
-use barrow_set_client::compute_median;
 use barrow_types::{DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
 use super::survey::{Member, Survey};
@@ -146,6 +145,24 @@ impl<'a> Plan<'a> {
         self.survey.map.rate_fit(member.role.set, &self.list_future_disks(member, disk), disk)
     }
 
+    /// Returns whether `spare` keeps the tolerance of the set of `member`, and removes a drawback of
+    /// its disk: a lower tolerance after a move, or being full because it is smaller than its peers.
+    pub fn is_improvement(&self, member: &Member, spare: DiskId) -> bool {
+        let usual_bytes = self.survey.compute_peer_median(member, Member::get_total_bytes);
+        let is_too_small = member.status.as_ref().is_some_and(|disk| disk.is_full)
+            && is_smaller(member.get_total_bytes(), usual_bytes);
+        let removes_drawback = match is_too_small {
+            true => !is_smaller(self.survey.spares[&spare].total_bytes, usual_bytes),
+            false => self.is_concentrated(member),
+        };
+        removes_drawback && self.rate_fit(member, spare) == Fit::KeepsTolerance
+    }
+
+    /// Returns whether a move has put `member` on a node or in a rack with too many disks of its set.
+    pub fn is_concentrated(&self, member: &Member) -> bool {
+        member.role.epoch > 0 && self.rate_fit(member, member.disk) != Fit::KeepsTolerance
+    }
+
     fn list_future_disks(&self, member: &Member, disk: DiskId) -> [DiskId; SET_SIZE] {
         let current = self.survey.map.resolve_members(member.role.set, &self.record.membership);
         let mut disks = current
@@ -163,9 +180,8 @@ impl<'a> Plan<'a> {
     }
 
     fn choose_spare(&self, member: &Member) -> Result<DiskId, Obstacle> {
-        let peers = self.survey.list_peers(member).filter(|peer| peer.get_total_bytes() > 0);
-        let used_bytes = compute_median(peers.clone().map(Member::get_used_bytes)).unwrap_or(0);
-        let usual_bytes = compute_median(peers.map(Member::get_total_bytes)).unwrap_or(0);
+        let used_bytes = self.survey.compute_peer_median(member, Member::get_used_bytes);
+        let usual_bytes = self.survey.compute_peer_median(member, Member::get_total_bytes);
         let get_size = |disk: DiskId| self.survey.spares[&disk].total_bytes;
 
         let free_spares: Vec<_> = self.list_free_spares().collect();

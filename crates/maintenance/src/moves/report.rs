@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::planner::Plan;
 use super::set_creation::count_forming_sets;
-use super::set_planner::plan_sets;
+use super::set_planner::{SetObstacle, plan_sets};
 use super::survey::{Member, Survey};
 use crate::administration::Administration;
 
@@ -93,8 +93,10 @@ impl Administration {
                 .saturating_sub(record.reserved_set.iter().len()),
             ..record.set_request
         };
-        let set_obstacle = (unreserved.set_count > 0 && survey.is_complete())
-            .then(|| plan_sets(&plan, unreserved).obstacle);
+        let set_obstacle = (unreserved.set_count > 0).then(|| match survey.is_complete() {
+            true => plan_sets(&plan, unreserved).obstacle,
+            false => Some(SetObstacle::SurveyIncomplete),
+        });
         MoveStatus {
             pending_set_count: record.set_request.set_count
                 + count_forming_sets(&record.membership, active_set_count),

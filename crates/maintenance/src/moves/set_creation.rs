@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use super::commands::{MoveError, PLANNING_TIMEOUT};
 use super::planner::Plan;
-use super::set_planner::{SetPlan, plan_sets};
+use super::set_planner::{SetObstacle, SetPlan, plan_sets};
 use super::survey::Survey;
 use crate::administration::Administration;
 use crate::administration::formatting::FormatError;
@@ -73,7 +73,7 @@ impl Administration {
             let (survey, _) = &self.take_survey().await?;
             if !survey.is_complete() {
                 let pause = retry.wait_for_delay(CHECK_INTERVAL, StoreError::Contended).await;
-                pause.map_err(|_| MoveError::SurveyIncomplete)?;
+                pause.map_err(|_| MoveError::NoSet(SetObstacle::SurveyIncomplete))?;
                 continue;
             }
             let mut plan = Plan::new(survey);

@@ -32,6 +32,8 @@ pub enum SetObstacle {
         .0.on_node, .0.in_rack
     )]
     SparesTooClose(Concentration),
+    #[error("a node with members does not answer, or has not examined its spares")]
+    SurveyIncomplete,
 }
 
 /// A disk of the pool.

@@ -170,6 +170,12 @@ impl Survey {
         self.list_peers(member).filter(|peer| peer.is_working()).count()
     }
 
+    /// Returns the median of `get_bytes` over the peers of `member` that report their space.
+    pub fn compute_peer_median(&self, member: &Member, get_bytes: fn(&Member) -> u64) -> u64 {
+        let peers = self.list_peers(member).filter(|peer| peer.get_total_bytes() > 0);
+        compute_median(peers.map(get_bytes)).unwrap_or(0)
+    }
+
     /// Returns whether the disk of `member` is so slow that a rebuild is faster than the copy to
     /// `target`, although it reads 8 times as much.
     pub fn is_slow_source(&self, member: &Member, target: DiskId) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, StoredShards};
 use barrow_types::{Membership, UploadRef};
 use serde::{Deserialize, Serialize};
 
@@ -42,4 +42,16 @@ impl NodeCall for ListOldUploads {
     const METHOD: &str = "moves.list_uploads";
     const TIMEOUT: Duration = Duration::from_mins(1);
     type Reply = DiskResult<Vec<UploadRef>>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListOldShards {
+    pub disk: OldDisk,
+    pub upload: UploadRef,
+}
+
+impl NodeCall for ListOldShards {
+    const METHOD: &str = "moves.list_shards";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Reply = DiskResult<StoredShards>;
 }

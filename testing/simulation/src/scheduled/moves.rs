@@ -211,6 +211,47 @@ fn spares_outlast_fourteen_days_of_dying_disks_and_status_warns_early() -> Resul
     })
 }
 
+async fn lose_and_reset_set(world: &World, index: usize) -> Result<()> {
+    world.sets[index].drives[..6].iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
+    world.nodes.iter().for_each(|&node| world.restart_node(node));
+    wait_until("the set is reset", async || {
+        let administration = world.get_endpoint(world.nodes[0]).node.administration.clone();
+        Ok(administration
+            .reset_sets(&create_reset_request(world.sets[index].id))
+            .await
+            .map_err(Into::into))
+    })
+    .await
+    .map(drop)
+}
+
+#[test]
+fn created_set_outlasts_the_reset_of_the_deciding_set_and_can_be_reset_itself() -> Result<()> {
+    run_test(9, ONE_SET, async |workload| {
+        let world = workload.world;
+        world.enable_spares(Duration::from_hours(1));
+        let create_set = async |kept_spare_count, set_count| {
+            wait_until("the set is active", async || {
+                let node = world.get_endpoint(world.nodes[0]).node;
+                _ = node.administration.request_sets(kept_spare_count, false).await;
+                Ok((node.cluster.count_active_sets() == set_count)
+                    .then_some(())
+                    .context("it is not"))
+            })
+            .await?;
+            wait_until_healthy(workload).await
+        };
+        create_set(12, 2).await?;
+        for index in 0..2 {
+            lose_and_reset_set(world, index).await?;
+            wait_until_healthy(workload).await?;
+            ensure!(workload.get_status().await?.sets.len() == 2);
+        }
+        // Its disks must get the generation of the resets.
+        create_set(0, 3).await
+    })
+}
+
 /// Only the labels of the other sets and the nodes' memory have the moves after that.
 #[test]
 fn reset_of_the_deciding_set_keeps_the_moves() -> Result<()> {
@@ -225,16 +266,7 @@ fn reset_of_the_deciding_set_keeps_the_moves() -> Result<()> {
         wait_for_moves(world, 2).await?;
         wait_until_healthy(workload).await?;
 
-        world.sets[0].drives[..6].iter().for_each(|drive| drive.lose_state(Snapshot::new_empty()));
-        world.nodes.iter().for_each(|&node| world.restart_node(node));
-        wait_until("the set is reset", async || {
-            let administration = world.get_endpoint(world.nodes[0]).node.administration.clone();
-            Ok(administration
-                .reset_sets(&create_reset_request(world.sets[0].id))
-                .await
-                .map_err(Into::into))
-        })
-        .await?;
+        lose_and_reset_set(world, 0).await?;
         destroy_drives(4);
         wait_for_moves(world, 4).await?;
         wait_until_healthy(workload).await

@@ -138,6 +138,10 @@ impl Drive {
         }
     }
 
+    pub fn is_dead(&self) -> bool {
+        self.state.lock().faults.is_dead
+    }
+
     pub fn has_been_full(&self) -> bool {
         self.state.lock().last_full_time.is_some()
     }

@@ -61,7 +61,8 @@ fn describe_set_creation(moves: &MoveStatus) -> Option<Problem> {
     let progress = format!("{} more will be formed from spares", moves.pending_set_count);
     (moves.pending_set_count > 0).then(|| match &moves.set_obstacle {
         Some(obstacle) => {
-            let next_step = "Replace the failed disks, or run `barrow admin create-sets --cancel`.";
+            let next_step =
+                "Restore the failed nodes and disks, or run `barrow admin create-sets --cancel`.";
             Problem::new(Warning, "new sets", "waiting", obstacle.clone(), next_step)
         }
         None => Problem::new(Notice, "new sets", "pending", progress, "None."),

@@ -78,6 +78,10 @@ impl FileSystem for FaultyFileSystem {
         self.begin_operation(Operation::Lookup)?.list_directory(path)
     }
 
+    fn list_inodes(&self, path: &str) -> io::Result<Vec<(u64, String)>> {
+        self.begin_operation(Operation::Lookup)?.list_inodes(path)
+    }
+
     fn sync_directory(&self, path: &str) -> io::Result<()> {
         self.begin_operation(Operation::Sync { has_changes: true })?.sync_directory(path)
     }
