@@ -170,8 +170,11 @@ impl World {
         Timestamp(INITIAL_UNIX_TIME_MS + self.start.elapsed().as_millis() as u64)
     }
 
+    /// Never returns a destroyed node, on whose gateway a check could wait for ever.
     pub fn choose_node(&self) -> NodeId {
-        self.random.choose_item(self.list_installed_nodes())
+        let mut nodes = self.list_installed_nodes().to_vec();
+        nodes.retain(|&node| !self.is_destroyed(node));
+        self.random.choose_item(&nodes)
     }
 
     pub fn choose_set(&self) -> &DriveSet {
