@@ -29,7 +29,7 @@ def serve_in_thread(server: BaseServer) -> Iterator[Any]:
 
 
 class Receiver(ThreadingHTTPServer):
-    """Keeps each request that it has acknowledged."""
+    """Keeps each request that it has acknowledged. It refuses the keys under `refused/`."""
 
     request_queue_size = 1024
 
@@ -55,7 +55,7 @@ class ReceiverConnection(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
-        status = self.server.status
+        status = 400 if b'"refused/' in body else self.server.status
         if status == 200:
             self.server.requests.append((self.path, self.headers, body))
         self.send_response(status)

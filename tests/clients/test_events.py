@@ -4,6 +4,7 @@ import hmac
 import json
 import shutil
 import socket
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -194,6 +195,21 @@ def test_outage_of_a_webhook_and_a_crash_of_all_nodes_lose_no_event(settings, re
         + [("Barrow:EventsCollapsed", None)],
         "deleted": [("ObjectCreated:Put", 0), ("ObjectRemoved:Delete", None)],
     }
+
+
+def test_refused_events_delay_no_other_key(cluster, s3, bucket, unreliable):
+    put_rules(s3, bucket, create_rule("unreliable"))
+    for index in range(150):
+        s3.put_object(Bucket=bucket, Key=f"refused/{index}")
+    unreliable.status = 503
+    s3.put_object(Bucket=bucket, Key="master")
+    time.sleep(1)
+    unreliable.status, start_time = 200, time.monotonic()
+    unreliable.wait_for_records(bucket, 1)
+    # A coordinator would retry only one key of a webhook that is down per second.
+    assert time.monotonic() - start_time < 60
+    put_rules(s3, bucket)
+    wait_until(lambda: not list_backlogs(cluster))
 
 
 def test_removing_the_rule_of_a_dead_webhook_drops_its_events(cluster, s3, bucket):

@@ -6,9 +6,11 @@ import random
 import shutil
 import uuid
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from typing import Any
 
 import pytest
@@ -249,6 +251,61 @@ def test_later_changes_are_copied_but_no_deletion_of_a_version(sites):
     assert read_versions(sites.target, bucket) == expected
 
 
+def test_restored_version_becomes_current_at_the_remote(sites):
+    bucket, s3 = sites.create_buckets(), sites.source
+    put_rules(s3, bucket, create_rule(bucket, markers="Enabled"))
+    target = {"Bucket": bucket, "Key": "key"}
+    s3.put_object(**target, Body=b"right")
+    for make_mistake in [partial(s3.put_object, Body=b"wrong"), s3.delete_object]:
+        version_id = make_mistake(**target)["VersionId"]
+        sites.wait_until_copied()
+        s3.delete_object(**target, VersionId=version_id)
+        sites.wait_until_copied()
+        assert sites.target.get_object(**target)["Body"].read() == b"right"
+    assert len(read_versions(sites.target, bucket)) == 4
+
+
+def test_header_that_is_not_ascii_is_copied(sites):
+    bucket, s3 = sites.create_buckets(), sites.source
+    put_rules(s3, bucket, create_rule(bucket))
+    s3.put_object(Bucket=bucket, Key="key", ContentDisposition='inline; filename="Amélie.mov"')
+    sites.wait_until_copied()
+    assert read_versions(sites.target, bucket) == read_versions(s3, bucket)
+
+
+def test_change_to_compliance_mode_needs_a_bypass_at_the_remote(kind, sites):
+    bucket, s3 = sites.create_buckets(ObjectLockEnabledForBucket=True), sites.source
+    put_rules(s3, bucket, create_rule(bucket))
+    target, until = {"Bucket": bucket, "Key": "key"}, get_future_date(2)
+    lock = {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": get_future_date(1)}
+    s3.put_object(**target, Body=b"master", **lock)
+    sites.wait_until_copied()
+    change = {"Retention": {"Mode": "COMPLIANCE", "RetainUntilDate": until}, **target}
+    s3.put_object_retention(**change, BypassGovernanceRetention=True)
+    wait_until(lambda: sites.target.head_object(**target)["ObjectLockRetainUntilDate"] == until)
+    # Only the key for MinIO has every right.
+    if kind == "barrow":
+        wait_until(lambda: "PutObjectRetention" in sites.first.run_admin("status").stdout)
+        assert get_status(s3, bucket, "key") == "PENDING"
+        sites.target.put_object_retention(**change, BypassGovernanceRetention=True)
+    sites.wait_until_copied()
+    assert read_versions(sites.target, bucket) == read_versions(s3, bucket)
+
+
+def test_no_version_is_completed_as_a_null_version(kind, sites):
+    bucket, s3 = sites.create_buckets(), sites.source
+    put_rules(s3, bucket, create_rule(bucket))
+    if kind == "barrow":
+        suspension = {"Status": "Suspended"}
+        sites.target.put_bucket_versioning(Bucket=bucket, VersioningConfiguration=suspension)
+    # MinIO keeps no versions of a key that ends with a slash.
+    version_id = s3.put_object(Bucket=bucket, Key="reel/")["VersionId"]
+    wait_until(lambda: "versioning" in sites.first.run_admin("status").stdout)
+    assert get_status(s3, bucket, "reel/") == "PENDING"
+    assert kind == "minio" or not read_versions(sites.target, bucket)
+    s3.delete_object(Bucket=bucket, Key="reel/", VersionId=version_id)
+
+
 def test_outage_keeps_every_version_and_marker_in_order(sites):
     bucket, s3 = sites.create_buckets(), sites.source
     put_rules(s3, bucket, create_rule(bucket, markers="Enabled"))
@@ -445,3 +502,14 @@ def test_two_clusters_replicate_to_each_other_without_an_echo(tmp_path):
             assert [it["tags"]["index"] for it in versions] == ["3", "2", "1", "0"]
             assert versions[0]["is_latest"] and read_versions(clients[1], "masters") == versions
             assert [get_status(s3, "masters", "key") for s3 in clients] == ["REPLICA", "COMPLETED"]
+
+            # Each site writes one key before the other's version arrives.
+            with ThreadPoolExecutor() as executor:
+                for index in range(20):
+                    target = {"Bucket": "masters", "Key": f"conflict{index}"}
+                    list(executor.map(lambda s3, target=target: s3.put_object(**target), clients))
+            for site in [first, second, first]:
+                wait_until(lambda site=site: not site.read_status()["delivery_backlogs"])
+            for s3 in clients:
+                listing = s3.list_object_versions(Bucket="masters", Prefix="conflict")
+                assert len(listing["Versions"]) == 40

@@ -12,7 +12,7 @@ pub struct Request {
     pub(crate) method: Method,
     pub(crate) path: String,
     pub(crate) query: Vec<(String, String)>,
-    pub(crate) headers: Vec<(String, String)>,
+    pub(crate) headers: Vec<(String, Vec<u8>)>,
     pub(crate) payload: Payload,
     pub(crate) payload_mode: PayloadMode,
     pub(crate) expects_continue: bool,
@@ -45,8 +45,13 @@ impl Request {
     }
 
     /// Adds a signed header. It replaces one that the client would generate under the same name.
-    pub fn with_header(mut self, name: &str, value: impl ToString) -> Self {
-        self.headers.push((name.to_owned(), value.to_string()));
+    pub fn with_header(self, name: &str, value: impl ToString) -> Self {
+        self.with_raw_header(name, value.to_string())
+    }
+
+    /// Like [`Self::with_header`], for a `value` in any encoding.
+    pub fn with_raw_header(mut self, name: &str, value: impl Into<Vec<u8>>) -> Self {
+        self.headers.push((name.to_owned(), value.into()));
         self
     }
 
@@ -82,6 +87,6 @@ impl Request {
 
     pub(crate) fn get_header(&self, name: &str) -> Option<&str> {
         let header = self.headers.iter().find(|(other, _)| other.eq_ignore_ascii_case(name));
-        header.map(|(_, value)| value.as_str())
+        str::from_utf8(&header?.1).ok()
     }
 }

@@ -58,7 +58,7 @@ pub(crate) async fn sign_request(
         }
     }
     for (name, value) in &request.headers {
-        builder = builder.header(name, value);
+        builder = builder.header(name, value.as_slice());
     }
     let mut message = builder.body(())?;
     let payload_hash = compute_payload_hash(request).await;

@@ -31,6 +31,8 @@ const FAILURE_DELAY: Duration = Duration::from_secs(5);
 pub(crate) const SETTLING_DELAY: Duration = Duration::from_secs(10);
 /// A target is down for this node once this many queues in a row have failed.
 const MAX_CONSECUTIVE_FAILURES: u32 = 4;
+/// A refusal counts as such a failure only beyond this many queues, which limits the rate of retries.
+const MAX_REFUSED_QUEUES: usize = 1024;
 /// Outlasts the timeout of a request and the pause before the next.
 const FAILURE_LIFETIME: Duration = Duration::from_mins(2);
 
@@ -180,6 +182,7 @@ impl Delivery {
         let mut result = self.attempt_queue(key, queue, predecessor).await;
         for delay in QUICK_RETRY_DELAYS {
             if matches!(result, Ok(()) | Err(ClaimLost | Unsettled(_)))
+                || result.as_ref().is_err_and(DeliveryError::is_refusal)
                 || self.is_target_down(target)
             {
                 break;
@@ -238,7 +241,8 @@ impl Delivery {
             if state.last_failure.as_ref().is_none_or(|(time, _)| time.elapsed() >= FAILURE_LIFETIME) {
                 tracing::warn!(target = %name, key, %error, "a delivery failed, and will be repeated");
             }
-            state.consecutive_failures = state.consecutive_failures.saturating_add(1);
+            let is_isolated = error.is_refusal() && state.registered.len() < MAX_REFUSED_QUEUES;
+            state.consecutive_failures = if is_isolated { 0 } else { state.consecutive_failures.saturating_add(1) };
             let failure = DeliveryFailure { target: name, key, error: error.to_string(), age_seconds: 0 };
             state.last_failure = Some((Instant::now(), failure));
         });

@@ -10,6 +10,9 @@ pub(crate) type DeliveryResult<T> = Result<T, DeliveryError>;
 pub enum TargetError {
     #[error("{0}")]
     Failed(String),
+    /// The target works, and has not applied the request. It may accept those of other keys.
+    #[error("{0}")]
+    Refused(String),
     /// The target has asked for fewer requests.
     #[error("{0}")]
     Throttled(String),
@@ -37,10 +40,15 @@ pub enum DeliveryError {
 }
 
 impl DeliveryError {
-    /// A remote that throttles a write has not applied it.
+    /// Returns whether the failure is no sign that other keys will fail.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(self, Self::Target(TargetError::Refused(_)) | Self::Mismatch(_))
+    }
+
+    /// A remote that refuses or throttles a write has not applied it.
     pub(crate) fn from_write(error: TargetError) -> Self {
         match error {
-            TargetError::Throttled(_) => Self::Target(error),
+            TargetError::Refused(_) | TargetError::Throttled(_) => Self::Target(error),
             _ => Self::Unsettled(error),
         }
     }

@@ -24,7 +24,9 @@ pub trait Webhook: Send + Sync {
 /// The S3 operations that replication needs. Each makes one attempt. Keys have the remote's bucket.
 #[async_trait]
 pub trait Remote: Send + Sync {
-    async fn read_bucket(&self, bucket: &str) -> TargetResult<RemoteBucket>;
+    async fn has_versioning(&self, bucket: &str) -> TargetResult<bool>;
+
+    async fn has_object_lock(&self, bucket: &str) -> TargetResult<bool>;
 
     /// Describes the version `id`, or the current one. Returns `None` unless that is an object.
     async fn find_object(
@@ -93,12 +95,6 @@ pub trait Remote: Send + Sync {
 
     /// Succeeds if the upload has ended already.
     async fn abort_upload(&self, key: &ObjectKey, upload_id: &str) -> TargetResult<()>;
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct RemoteBucket {
-    pub has_versioning: bool,
-    pub has_object_lock: bool,
 }
 
 /// What HeadObject shows of a version at a remote.

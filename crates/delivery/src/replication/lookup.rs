@@ -6,7 +6,7 @@ use barrow_protocol::records::{Destination, Version};
 use barrow_types::ObjectKey;
 
 use crate::error::{DeliveryError, DeliveryResult, TargetResult};
-use crate::targets::{Remote, RemoteBucket, RemoteObject, RemoteTarget};
+use crate::targets::{Remote, RemoteObject, RemoteTarget};
 
 /// One key at a destination, and what is known of its versions.
 pub(super) struct CopyFinder {
@@ -44,10 +44,10 @@ impl CopyFinder {
         &*self.remote.client
     }
 
-    pub async fn check_versioning(&self) -> DeliveryResult<RemoteBucket> {
-        let bucket = self.get_client().read_bucket(&self.key.bucket).await?;
+    pub async fn check_versioning(&self) -> DeliveryResult<()> {
+        let has_versioning = self.get_client().has_versioning(&self.key.bucket).await?;
         let reason = "the remote bucket does not have versioning enabled";
-        if bucket.has_versioning { Ok(bucket) } else { Err(DeliveryError::Mismatch(reason.into())) }
+        if has_versioning { Ok(()) } else { Err(DeliveryError::Mismatch(reason.into())) }
     }
 
     pub async fn find_current(&self) -> TargetResult<Option<RemoteObject>> {

@@ -35,10 +35,15 @@ impl QueueRun<'_> {
         reason: CopyReason,
     ) -> DeliveryResult<(CopyOutcome, bool)> {
         let Some(object) = &version.object else {
-            self.send_delete_marker(finder).await?;
+            self.send_delete_marker(finder, reason).await?;
             return Ok((CopyOutcome::Verified { remote_id: None }, true));
         };
         let (copy, is_current) = self.find_or_create_copy(finder, version, object, reason).await?;
+        // The next write of the key would replace it, so this also holds back the later versions.
+        if copy.id == "null" {
+            let reason = "the remote has stored the copy as a null version. Delete that, and enable versioning for its key";
+            return Err(DeliveryError::Mismatch(reason.into()));
+        }
         let remote_id = copy.id.clone();
         let outcome = match self.verify_copy(finder, version, copy, reason).await {
             Ok(()) => CopyOutcome::Verified { remote_id: Some(remote_id) },
@@ -52,8 +57,20 @@ impl QueueRun<'_> {
     }
 
     /// A key without a current object needs no marker, which also makes a repetition harmless.
-    async fn send_delete_marker(&self, finder: &CopyFinder) -> DeliveryResult<()> {
+    async fn send_delete_marker(
+        &self,
+        finder: &CopyFinder,
+        reason: CopyReason,
+    ) -> DeliveryResult<()> {
         if let Some(current) = finder.find_current().await? {
+            // An old marker must not hide an object that a client has written at the remote since.
+            if reason == CopyReason::Comparison {
+                let record = self.key.read_record().await?;
+                let versions = self.delivery.gateway.list_key_versions(self.key, &record).await?;
+                if !versions.iter().any(|version| current.has_origin_of(version)) {
+                    return Ok(());
+                }
+            }
             // Without versioning, the request would delete the object for good.
             finder.check_versioning().await?;
             self.confirm_claim().await?;
@@ -80,6 +97,7 @@ impl QueueRun<'_> {
                 }
                 Lookup::Missing { current } => current,
             };
+            finder.check_versioning().await?;
             let copy =
                 describe_copy(version, object, self.delivery.gateway.environment.get_timestamp());
             if object.etag.part_count.is_some() {

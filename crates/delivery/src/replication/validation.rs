@@ -22,9 +22,9 @@ impl Delivery {
         let (client, key) = (finder.get_client(), &finder.key);
         let refuse = |defect| Err(DeliveryError::Mismatch(format!("the remote bucket {defect}")));
 
-        let remote = finder.check_versioning().await?;
+        finder.check_versioning().await?;
         let needs_lock = bucket.settings.object_lock.is_some();
-        if needs_lock && !remote.has_object_lock {
+        if needs_lock && !client.has_object_lock(&key.bucket).await? {
             return refuse("does not have object lock, which this bucket has");
         }
         client.list_versions(key).await?;

@@ -19,9 +19,6 @@ impl QueueRun<'_> {
     ) -> DeliveryResult<()> {
         let Some(object) = &version.object else { return Ok(()) };
         let (client, key) = (finder.get_client(), &finder.key);
-        if copy.id == "null" {
-            finder.check_versioning().await?;
-        }
         if let Some(name) = find_content_difference(object, &copy) {
             return Err(create_mismatch(&copy, name));
         }
@@ -83,27 +80,29 @@ pub(super) fn find_content_difference(
 }
 
 /// Returns the changes that give `copy` the tags and the legal hold of `object`, and at least its
-/// retention. A longer one stays, because the remote's key cannot bypass it.
+/// retention. A longer one stays. A change of the mode comes last, because it needs a further right.
 pub(super) async fn list_attribute_changes(
     finder: &CopyFinder,
     object: &ObjectInfo,
     copy: &RemoteObject,
     now: Timestamp,
 ) -> DeliveryResult<Vec<AttributeChange>> {
-    let (attributes, mut changes) = (&object.attributes, Vec::new());
-    if let Some(required) = find_binding_retention(object, now)
-        && !copy.lock.retention.is_some_and(|actual| covers_retention(actual, required))
-    {
-        let actual = copy.lock.retention.filter(|actual| actual.until > now).unwrap_or(required);
-        let retention = Some(Retention {
-            mode: if actual.mode == RetentionMode::Compliance {
-                actual.mode
-            } else {
-                required.mode
-            },
-            until: actual.until.max(required.until),
-        });
-        changes.push(AttributeChange::Retention { retention, bypasses_governance: false });
+    let (attributes, mut changes, mut mode_change) = (&object.attributes, Vec::new(), None);
+    if let Some(required) = find_binding_retention(object, now) {
+        let actual = copy.lock.retention.filter(|actual| actual.until > now);
+        let (mode, until) = (actual.unwrap_or(required).mode, required.until);
+        if actual.is_none_or(|actual| ends_earlier(actual, required)) {
+            let retention = Some(Retention { mode, until });
+            changes.push(AttributeChange::Retention { retention, bypasses_governance: false });
+        }
+        if mode == RetentionMode::Governance && required.mode == RetentionMode::Compliance {
+            if actual.is_some_and(|actual| ends_earlier(required, actual)) {
+                let reason = "the copy has a governance retention that is longer than the version's compliance retention";
+                return Err(DeliveryError::Mismatch(reason.into()));
+            }
+            let retention = Some(required);
+            mode_change = Some(AttributeChange::Retention { retention, bypasses_governance: true });
+        }
     }
     let is_held = attributes.lock.legal_hold == Some(true);
     if is_held != (copy.lock.legal_hold == Some(true)) {
@@ -114,6 +113,7 @@ pub(super) async fn list_attribute_changes(
     {
         changes.push(AttributeChange::Tags(attributes.tags.clone()));
     }
+    changes.extend(mode_change);
     Ok(changes)
 }
 
@@ -123,7 +123,6 @@ pub(super) fn find_binding_retention(object: &ObjectInfo, now: Timestamp) -> Opt
 }
 
 /// Some servers store whole seconds.
-fn covers_retention(actual: Retention, required: Retention) -> bool {
-    (actual.mode == required.mode || actual.mode == RetentionMode::Compliance)
-        && actual.until.0 / 1000 >= required.until.0 / 1000
+fn ends_earlier(retention: Retention, other: Retention) -> bool {
+    retention.until.0 / 1000 < other.until.0 / 1000
 }

@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_client::{Client, ClientOptions, Credentials};
+use barrow_client::{Client, ClientOptions, Credentials, StatusCode};
 use barrow_config::LoadedTargets;
-use barrow_delivery::{RemoteTarget, Targets, WebhookTarget};
+use barrow_delivery::{RemoteTarget, TargetError, Targets, WebhookTarget};
 use tokio::sync::Semaphore;
 
 use self::remote::HttpRemote;
@@ -35,6 +35,16 @@ pub fn create_targets(loaded: &LoadedTargets, region: &str) -> Result<Targets, S
 }
 
 /// The queue of a key repeats what has failed, so the client makes one attempt.
+/// Returns the error for a response with `status`, which is not 2xx.
+fn convert_status(status: StatusCode, message: String) -> TargetError {
+    match status {
+        StatusCode::TOO_MANY_REQUESTS => TargetError::Throttled(message),
+        StatusCode::REQUEST_TIMEOUT => TargetError::Failed(message),
+        _ if status.is_client_error() => TargetError::Refused(message),
+        _ => TargetError::Failed(message),
+    }
+}
+
 fn create_client(
     endpoint: &str,
     credentials: Credentials,

@@ -10,7 +10,7 @@ use barrow_client::{
     Client, Credentials, Error, Method, Request, Response, StatusCode, StreamingResponse, Upload,
 };
 use barrow_config::{RemoteConfig, Secret};
-use barrow_delivery::{Remote, RemoteBucket, RemoteObject, TargetError, TargetResult};
+use barrow_delivery::{Remote, RemoteObject, TargetError, TargetResult};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_VERSION_HEADER,
@@ -25,7 +25,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 
-use super::create_client;
+use super::{convert_status, create_client};
 use crate::error::S3Error;
 use crate::operations::object_lock::{HOLD_STATES, MODES, format_legal_hold, format_retention};
 use crate::protocol::attributes::{METADATA_PREFIX, encode_metadata_value};
@@ -92,21 +92,22 @@ impl HttpRemote {
 
 #[async_trait]
 impl Remote for HttpRemote {
-    async fn read_bucket(&self, bucket: &str) -> TargetResult<RemoteBucket> {
-        let create_request =
-            |name| Request::new(Method::GET, format!("/{bucket}")).with_query(name, "");
-        let versioning =
-            self.fetch_document("GetBucketVersioning", &create_request("versioning")).await?;
-        let has_object_lock = match self.0.send(&create_request("object-lock")).await {
+    async fn has_versioning(&self, bucket: &str) -> TargetResult<bool> {
+        let request = Request::new(Method::GET, format!("/{bucket}")).with_query("versioning", "");
+        let root = self.fetch_document("GetBucketVersioning", &request).await?;
+        Ok(find_text(&root, "Status") == Some("Enabled"))
+    }
+
+    async fn has_object_lock(&self, bucket: &str) -> TargetResult<bool> {
+        let request = Request::new(Method::GET, format!("/{bucket}")).with_query("object-lock", "");
+        match self.0.send(&request).await {
             Ok(response) => {
                 let root = parse_document(&response.body).map_err(convert_parse_error)?;
-                find_text(&root, "ObjectLockEnabled") == Some("Enabled")
+                Ok(find_text(&root, "ObjectLockEnabled") == Some("Enabled"))
             }
-            Err(error) if error.get_status().is_some() && !error.is_retryable() => false,
-            Err(error) => return Err(convert_error("GetObjectLockConfiguration", error)),
-        };
-        let has_versioning = find_text(&versioning, "Status") == Some("Enabled");
-        Ok(RemoteBucket { has_versioning, has_object_lock })
+            Err(error) if error.get_status().is_some() && !error.is_retryable() => Ok(false),
+            Err(error) => Err(convert_error("GetObjectLockConfiguration", error)),
+        }
     }
 
     async fn find_object(
@@ -220,9 +221,12 @@ impl Remote for HttpRemote {
                 ("PutObjectLegalHold", "legal-hold", format_legal_hold(is_held))
             }
         };
-        let request = create_request(Method::PUT, key)
+        let mut request = create_request(Method::PUT, key)
             .with_query(subresource, "")
             .with_query("versionId", id);
+        if let AttributeChange::Retention { bypasses_governance: true, .. } = change {
+            request = request.with_header("x-amz-bypass-governance-retention", "true");
+        }
         let document = xml.finish();
         let request =
             request.with_header("content-md5", BASE64_STANDARD.encode(Md5::digest(&document)));
@@ -346,8 +350,7 @@ fn add_checksum(request: Request, checksum: Option<&Checksum>) -> Request {
 fn add_attributes(mut request: Request, attributes: &ObjectAttributes) -> Request {
     for (name, value) in &attributes.headers {
         let encoded = encode_metadata_value(value).filter(|_| name.starts_with(METADATA_PREFIX));
-        request =
-            request.with_header(name, String::from_utf8_lossy(encoded.as_deref().unwrap_or(value)));
+        request = request.with_raw_header(name, encoded.as_deref().unwrap_or(value));
     }
     if !attributes.tags.is_empty() {
         let format_tag =
@@ -414,11 +417,8 @@ fn convert_error(operation: &str, error: Error) -> TargetError {
     let message = format!("{operation}: {error}");
     match (error.get_code(), error.get_status()) {
         ("NoSuchUpload", _) => TargetError::NoSuchUpload,
-        (code, status)
-            if code.starts_with("SlowDown") || status == Some(StatusCode::TOO_MANY_REQUESTS) =>
-        {
-            TargetError::Throttled(message)
-        }
-        _ => TargetError::Failed(message),
+        (code, _) if code.starts_with("SlowDown") => TargetError::Throttled(message),
+        (_, Some(status)) => convert_status(status, message),
+        (_, None) => TargetError::Failed(message),
     }
 }

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use sha2::Sha256;
 use tokio::time::timeout;
 
-use super::create_client;
+use super::{convert_status, create_client};
 use crate::protocol::time::format_precise_date;
 use crate::protocol::xml::ACCOUNT_NAME;
 
@@ -70,7 +70,8 @@ impl HttpWebhook {
         let response = self.client.send_unsigned(message, body.into()).await;
         let mut response = response.map_err(|error| TargetError::Failed(error.to_string()))?;
         if !response.status.is_success() {
-            return Err(TargetError::Failed(format!("the receiver answered {}", response.status)));
+            let message = format!("the receiver answered {}", response.status);
+            return Err(convert_status(response.status, message));
         }
         _ = timeout(DRAIN_TIMEOUT, async {
             while let Ok(Some(_)) = response.read_chunk().await {}

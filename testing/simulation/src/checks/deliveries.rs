@@ -49,7 +49,7 @@ async fn check_key(
     let state = workload.world.targets.lock_state();
     let events = list_first_arrivals(state.events.get(&key.name).map_or(&[], |it| it))?;
     let copies = state.versions.get(&key.name).map_or(&[][..], |it| it);
-    check_duplicates(key, copies)?;
+    check_duplicates(key, copies, &versions)?;
     if !record.is_outbox_empty() {
         return Ok(Err(anyhow!("the outbox has {:?}", Vec::from_iter(record.list_queues()))));
     }
@@ -61,6 +61,14 @@ async fn check_key(
             rule.is_some_and(|it| it.copies_existing_objects || !version.label.is_null);
         if !version.copies.is_empty() {
             check_copy(version, object, copies)?;
+            // While the rules are absent, a deletion does not make the previous copy current.
+            if version.replaced.is_none() && !key.bucket.may_reorder_copies.get() {
+                let current = copies.last().and_then(Option::as_ref).map(get_source_id);
+                ensure!(
+                    current == Some(version.label.get_unique_id()),
+                    "the copy of {current:?} is current instead of {version:?}"
+                );
+            }
         } else if is_selected {
             return Ok(Err(anyhow!("{version:?} has never been queued")));
         }
@@ -115,21 +123,25 @@ fn get_source_id(copy: &ObjectInfo) -> VersionId {
     String::from_utf8_lossy(header).parse().expect("the source is this cluster")
 }
 
-/// A version may have a second copy only to stay current above an older version.
-fn check_duplicates(key: &Key, copies: &[RemoteVersion]) -> Result<()> {
+/// A version may have a second copy only to stay current above an older or a deleted version.
+fn check_duplicates(key: &Key, copies: &[RemoteVersion], versions: &[Version]) -> Result<()> {
     let ids = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().map(get_source_id)));
-    for (index, id) in ids.iter().enumerate().filter(|(_, id)| id.is_some()) {
-        let Some(previous) = ids[..index].iter().rposition(|other| other == id) else { continue };
-        let is_older = |other: &Option<VersionId>| {
-            other < id && (other.is_some() || key.bucket.may_reorder_copies.get())
-        };
-        ensure!(ids[previous..index].iter().any(is_older), "{id:?} is duplicated in {ids:?}");
-    }
     let may_reorder = key.bucket.may_reorder_copies.get();
-    ensure!(
-        may_reorder || ids.iter().flatten().is_sorted(),
-        "the copies are out of order: {ids:?}"
-    );
+    let has_deletions = !key.versions.borrow().deletions.is_empty();
+    let is_deleted = |id| has_deletions && versions.iter().all(|it| it.label.get_unique_id() != id);
+    let mut first_copies = Vec::new();
+    for (index, id) in ids.iter().enumerate().filter_map(|(index, id)| Some((index, (*id)?))) {
+        let Some(previous) = ids[..index].iter().rposition(|other| *other == Some(id)) else {
+            first_copies.push(id);
+            continue;
+        };
+        let is_cause = |other: &Option<VersionId>| match *other {
+            Some(other) => other < id || is_deleted(other),
+            None => may_reorder || has_deletions,
+        };
+        ensure!(ids[previous + 1..index].iter().any(is_cause), "{id:?} is duplicated in {ids:?}");
+    }
+    ensure!(may_reorder || first_copies.is_sorted(), "the copies are out of order: {ids:?}");
     Ok(())
 }
 

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use barrow_delivery::{
-    Remote, RemoteBucket, RemoteObject, RemoteTarget, TargetError, TargetResult, Targets, Webhook,
-    WebhookTarget,
+    Remote, RemoteObject, RemoteTarget, TargetError, TargetResult, Targets, Webhook, WebhookTarget,
 };
 use barrow_protocol::records::{AttributeChange, Event, SOURCE_VERSION_HEADER};
 use barrow_set_client::ObjectStream;
@@ -150,7 +149,11 @@ impl SimulatedTargets {
         let [request_delay, response_delay] = [max_delay; 2].map(|it| random.generate_delay(it));
         if is_refused {
             sleep(request_delay).await;
-            let error = random.choose_item(&[TargetError::Failed, TargetError::Throttled]);
+            let error = random.choose_item(&[
+                TargetError::Failed,
+                TargetError::Refused,
+                TargetError::Throttled,
+            ]);
             return Err(error("the target refuses the request".into()));
         }
         let request = tokio::spawn(async move {
@@ -193,9 +196,12 @@ impl Webhook for SimulatedTargets {
 
 #[async_trait]
 impl Remote for SimulatedTargets {
-    async fn read_bucket(&self, _: &str) -> TargetResult<RemoteBucket> {
-        self.send_request(|_| Ok(RemoteBucket { has_versioning: true, has_object_lock: true }))
-            .await
+    async fn has_versioning(&self, _: &str) -> TargetResult<bool> {
+        self.send_request(|_| Ok(true)).await
+    }
+
+    async fn has_object_lock(&self, _: &str) -> TargetResult<bool> {
+        self.send_request(|_| Ok(true)).await
     }
 
     async fn find_object(

@@ -12,7 +12,7 @@ use barrow_types::{NodeId, ObjectInfo, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::records::version::Version;
+use crate::records::version::{Version, VersionLabel};
 
 /// The stored header in which a replica has the id of the version that was first written.
 pub const SOURCE_VERSION_HEADER: &str = "x-amz-meta-barrow-source-version";
@@ -97,10 +97,12 @@ impl<'a> ExistingSelection<'a> {
         by_destination.into_iter().map(|(destination, rules)| Self { destination, rules }).collect()
     }
 
-    /// A noncurrent delete marker is never selected, because its copy would hide a later version.
+    /// A noncurrent delete marker is never selected, because its copy would hide a later version. Nor
+    /// is that of a lifecycle rule.
     pub fn selects_version(&self, key: &str, version: &Version) -> bool {
         let object = version.object.as_ref();
-        (object.is_some() || version.replaced.is_none())
+        let is_expiry = version.label.upload.nonce & VersionLabel::EXPIRY_FLAG != 0;
+        (object.is_some() || (version.replaced.is_none() && !is_expiry))
             && !select_destinations(self.rules.iter().copied(), key, object).is_empty()
     }
 
@@ -150,7 +152,7 @@ pub enum CopyReason {
     Publication,
     /// The destination may have the version, possibly with other attributes.
     Comparison,
-    /// An older version has been copied after this one, which must become current there again.
+    /// This version must become current there again, above the copy of an older or a deleted one.
     Reordering,
 }
 

@@ -34,6 +34,22 @@ pub struct CopyResult {
     pub is_remote_current: bool,
 }
 
+impl CopyResult {
+    /// Returns whether this is a new copy of `version`, which was queued later than its publication.
+    fn is_late_copy(&self, version: &Version, destination: &Destination) -> bool {
+        let (CopyOutcome::Verified { remote_id: Some(id) }
+        | CopyOutcome::Unverified { remote_id: id }) = &self.outcome
+        else {
+            return false;
+        };
+        version.find_source_id() != Some(id)
+            && version.copies.get(destination).is_some_and(|state| {
+                state.remote_id.as_ref() != Some(id)
+                    && state.pending.is_some_and(|it| it.reason >= CopyReason::Comparison)
+            })
+    }
+}
+
 /// The transitions that workers and operators request.
 impl KeyRecord {
     pub fn find_copy_queue(&self, destination: &Destination) -> Option<&CopyQueue> {
@@ -98,7 +114,9 @@ impl KeyRecord {
     ) -> Result<(), KeyError> {
         let version = self.find_version(Some(result.version), view)?;
         if result.is_remote_current {
-            self.restore_remote_order(destination, result.version, policy);
+            let is_late_copy =
+                version.as_ref().is_some_and(|it| result.is_late_copy(it, destination));
+            self.restore_remote_order(destination, result.version, is_late_copy, policy);
         }
         if let Some(queue) = self.optional.copy_queues.get_mut(destination) {
             queue.upload.take_if(|upload| upload.version == result.version);
@@ -173,6 +191,7 @@ impl KeyRecord {
         match &result.outcome {
             CopyOutcome::Cancelled if is_latest_request => {
                 version.copies.remove(destination);
+                self.optional.existing_scans.remove(destination);
                 self.subtract_version(&version, destination);
             }
             CopyOutcome::Cancelled => {}
@@ -200,10 +219,14 @@ impl KeyRecord {
 
     /// S3 cannot insert a version below others. If the version `copied` has become current at the
     /// destination above a copy of the current version, that must be copied again.
+    ///
+    /// A replica is copied again only above a late copy. Otherwise two clusters that write one key
+    /// would return each other's versions, also above a delete marker.
     fn restore_remote_order(
         &mut self,
         destination: &Destination,
         copied: VersionId,
+        is_late_copy: bool,
         policy: &WritePolicy,
     ) {
         let Some(mut current) = self.copy_current() else { return };
@@ -211,7 +234,8 @@ impl KeyRecord {
             state.pending.is_none_or(|pending| pending.reason != CopyReason::Publication)
                 || state.remote_id.is_some()
         });
-        if has_copy && current.label.get_unique_id() > copied {
+        let may_repeat = is_late_copy || current.find_source_id().is_none();
+        if has_copy && may_repeat && current.label.get_unique_id() > copied {
             mark_rare_branch!("an older version is copied after the current one");
             self.queue_version(&mut current, destination, CopyReason::Reordering, policy);
             self.store_changed_version(current, false);
@@ -248,6 +272,7 @@ impl KeyRecord {
     /// Queues `version`, whose attributes have changed, for the destinations that have it, and for
     /// those whose rules select it by its tags.
     pub(super) fn queue_changed_version(&mut self, version: &mut Version, policy: &WritePolicy) {
+        self.update_existing_scans(false, policy);
         if policy.delivery.source == ChangeSource::Replication {
             return;
         }
@@ -277,6 +302,24 @@ impl KeyRecord {
         self.remove_finished_queues();
     }
 
+    /// Queues the version that has become current by the deletion of `deleted`, whose copy may be current
+    /// at a destination. A lifecycle rule there would otherwise expire the copy of the current version.
+    pub(super) fn queue_restored_version(&mut self, deleted: &Version, policy: &WritePolicy) {
+        if deleted.copies.is_empty()
+            || deleted.replaced.is_some()
+            || deleted.find_source_id().is_some()
+        {
+            return;
+        }
+        let Some(mut restored) = self.copy_current() else { return };
+        for destination in deleted.copies.keys() {
+            if restored.copies.contains_key(destination) {
+                self.queue_version(&mut restored, destination, CopyReason::Reordering, policy);
+            }
+        }
+        self.optional.current_copies = restored.copies;
+    }
+
     /// Returns whether `version` is pending, or is an object that a scan has yet to queue.
     pub(super) fn awaits_replication(&self, version: &Version, policy: &WritePolicy) -> bool {
         let (rules, key) = (policy.delivery.list_replication_rules(), &self.key.key);
@@ -289,7 +332,7 @@ impl KeyRecord {
             || ExistingSelection::list_selections(rules, key).iter().any(is_unqueued)
     }
 
-    /// A scan stays valid only while every version is published with its rules.
+    /// A scan stays valid only while every version is published and tagged with its rules.
     fn update_existing_scans(&mut self, is_first_version: bool, policy: &WritePolicy) {
         let rules = policy.delivery.list_replication_rules();
         let previous = std::mem::take(&mut self.optional.existing_scans);

@@ -118,6 +118,7 @@ impl KeyRecord {
         let is_expiry = policy.delivery.source == ChangeSource::Lifecycle;
         let kind = if is_expiry { EventKind::Expiration } else { EventKind::Delete };
         self.add_event(kind, &version, policy);
+        self.queue_restored_version(&version, policy);
         self.dequeue_version(&version);
         Ok(Deletion { version: request.version, is_delete_marker: object.is_none() })
     }
@@ -172,13 +173,15 @@ impl KeyRecord {
         }
         self.last_upload_number += 1;
         // The nonce keeps the id from repeating after the reset of a set.
-        let upload = UploadId { number: self.last_upload_number, nonce: policy.now.0 };
+        let (kind, nonce) = match policy.delivery.source {
+            ChangeSource::Lifecycle => {
+                (EventKind::ExpirationDeleteMarkerCreated, policy.now.0 | VersionLabel::EXPIRY_FLAG)
+            }
+            _ => (EventKind::DeleteMarkerCreated, policy.now.0),
+        };
+        let upload = UploadId { number: self.last_upload_number, nonce };
         let is_first_version = self.current.is_none();
         let label = self.add_version(upload, None, policy);
-        let kind = match policy.delivery.source {
-            ChangeSource::Lifecycle => EventKind::ExpirationDeleteMarkerCreated,
-            _ => EventKind::DeleteMarkerCreated,
-        };
         self.announce_current_version(kind, is_first_version, policy);
         Ok(Deletion { version: Some(label.get_version_id()), is_delete_marker: true })
     }

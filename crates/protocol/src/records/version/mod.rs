@@ -35,6 +35,9 @@ pub struct VersionLabel {
 }
 
 impl VersionLabel {
+    /// Set in the nonce of a delete marker that a lifecycle rule has added. The other bits are a time.
+    pub(crate) const EXPIRY_FLAG: u64 = 1 << 63;
+
     /// Describes an object of a key that has no history.
     pub fn from_unversioned(object: &ObjectInfo, published: Timestamp) -> Self {
         let (upload, modified) = (object.upload_id, object.modified);

@@ -228,3 +228,50 @@ fn publication_with_outdated_rules_needs_another_scan() {
     record.finish_existing_scan(selection);
     assert!(!record.needs_existing_scan(selection));
 }
+
+fn find_reason(record: &KeyRecord, id: VersionId) -> Option<CopyReason> {
+    read_version(record, id).find_pending_copy(&create_destination()).map(|it| it.reason)
+}
+
+#[test]
+fn deletion_of_the_current_version_queues_the_previous_one() {
+    let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
+    let ids = [(); 3].map(|()| put_object(record, policy));
+    ids.iter().for_each(|&id| record_copy(record, &create_result(record, id)));
+    for (index, expected) in [(1, None), (2, Some(CopyReason::Reordering))] {
+        let request = &DeleteRequest { version: Some(ids[index]), ..Default::default() };
+        delete_version(record, request, policy).unwrap();
+        assert_eq!(find_reason(record, ids[0]), expected);
+    }
+}
+
+#[test]
+fn cancelled_copy_needs_another_scan() {
+    let (record, policy) = (&mut KeyRecord::default(), &create_policy(true));
+    let rules = policy.delivery.list_replication_rules();
+    let id = put_object(record, policy);
+    record_copy(
+        record,
+        &CopyResult { outcome: CopyOutcome::Cancelled, ..create_result(record, id) },
+    );
+    assert!(record.needs_existing_scan(&ExistingSelection::list_selections(rules, "a/b.mov")[0]));
+}
+
+#[test]
+fn scan_selects_no_marker_of_a_lifecycle_rule() {
+    let destination = create_destination();
+    let rules = [ReplicationRule {
+        copies_delete_markers: true,
+        ..create_policy(true).delivery.list_replication_rules()[0].clone()
+    }];
+    let selection = &ExistingSelection::list_selections(&rules, "a/b.mov")[0];
+    for (source, is_selected) in [(ChangeSource::Client, true), (ChangeSource::Lifecycle, false)] {
+        let (record, mut policy) = (&mut KeyRecord::default(), create_policy_without_rules());
+        put_object(record, &policy);
+        policy.delivery.source = source;
+        delete_version(record, &DeleteRequest::default(), &policy).unwrap();
+        let marker = record.copy_current().unwrap();
+        assert!(!marker.copies.contains_key(&destination));
+        assert_eq!(selection.selects_version("a/b.mov", &marker), is_selected);
+    }
+}
