@@ -33,7 +33,7 @@ const PAGE_LENGTH: Limit<usize> = Limit::new(256, 2);
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
     ResumeQueues(TargetName),
-    QueueExisting { bucket: String, rules_digest: u64 },
+    QueueExisting { bucket: String, revision: u64 },
 }
 
 /// A disk that has been opened again is another one.
@@ -75,7 +75,7 @@ impl Delivery {
         let queues =
             list_queue_totals(&totals).into_iter().map(|(name, _)| Job::ResumeQueues(name));
         let scans = list_existing_rules(&totals).into_iter();
-        let scans = scans.map(|(bucket, rules_digest)| Job::QueueExisting { bucket, rules_digest });
+        let scans = scans.map(|(bucket, revision)| Job::QueueExisting { bucket, revision });
         queues.chain(scans).collect()
     }
 

@@ -100,7 +100,7 @@ pub fn list_queue_totals(totals: &IndexTotals) -> Vec<(TargetName, GroupTotals)>
     totals.iter().filter_map(|(group, &it)| Some((TargetName::from_scope(group)?, it))).collect()
 }
 
-/// Returns each bucket whose replication rules apply to existing versions, with their digest.
+/// Returns each bucket whose replication rules apply to existing versions, with its revision.
 pub fn list_existing_rules(totals: &IndexTotals) -> Vec<(String, u64)> {
     let decode_group = |(group, totals): (&Vec<u8>, &GroupTotals)| {
         let bucket = str::from_utf8(group).ok()?.strip_prefix(EXISTING_RULES_SCOPE)?;

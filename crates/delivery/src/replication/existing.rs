@@ -30,7 +30,7 @@ const MAX_INTERVAL: Duration = Duration::from_hours(24);
 type ScanResult = Result<(), Box<dyn std::error::Error + Send + Sync>>;
 
 impl Delivery {
-    /// Runs until the bucket's rules for existing versions change.
+    /// Runs until the bucket's settings change.
     pub(crate) async fn run_existing_scans(&self, replica: &Replica, bucket: &str) {
         let worker = replica.workers.register_worker("existing-versions");
         let mut interval = RETRY_INTERVAL;

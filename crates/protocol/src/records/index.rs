@@ -141,7 +141,7 @@ fn list_bucket_entries(scope: &str, record: &BucketRecord) -> Vec<IndexEntry> {
     });
     entries
         .chain(quota)
-        .chain(record.get_bucket().and_then(create_existing_rules_entry))
+        .chain(create_existing_rules_entry(record))
         .chain(changed_key.map(|key| IndexEntry { key: key.into(), summary: Bytes::new() }))
         .collect()
 }

@@ -106,6 +106,10 @@ impl ObjectReader {
             hasher: None,
             uses_cross_checksums: Arc::new(AtomicBool::new(true)),
         };
+        if class != IoClass::Client && reader.set.has_seeking_disks() {
+            // It reads only one part, which would end before the allowance has grown.
+            reader.allowed_bytes = MAX_WINDOW_BYTES;
+        }
         reader.start_windows(true);
         // A read whose windows have all started usually ends early in the grace period of deletion.
         reader.lease_task = Some(match reader.remainder {
@@ -171,7 +175,11 @@ impl ObjectReader {
             let is_demand = is_consumer_waiting && self.in_flight.is_empty();
             let is_whole_part = window.is_whole_part();
             let mut remainder = None;
-            let choose_size = |headroom| {
+            let choose_size = |mut headroom: Headroom| {
+                if self.class != IoClass::Client {
+                    // A slow link holds its windows for long, and must leave clients their large ones.
+                    headroom.large_window_bytes /= 4;
+                }
                 let size =
                     choose_window_size(self.allowed_bytes, bytes_in_flight, is_demand, headroom)?;
                 remainder = window.split_off(size);

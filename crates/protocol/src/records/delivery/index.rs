@@ -10,21 +10,21 @@ use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::{NodeId, ObjectKey, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::replication::compute_rules_digest;
 use super::{DeliveryTarget, Destination, TargetKind, TargetName};
-use crate::records::bucket::BucketInfo;
+use crate::records::bucket::BucketRecord;
 use crate::records::summary::{decode_summary, encode_summary};
 
 pub const OUTBOX_SCOPE: &str = "x";
 pub const EXISTING_RULES_SCOPE: &str = "y";
 
-/// Returns the entry from which a disk learns that it must scan the keys of `bucket`, if it must.
-pub(crate) fn create_existing_rules_entry(bucket: &BucketInfo) -> Option<IndexEntry> {
-    let rules = bucket.settings.list_replication_rules().iter();
-    let rules = Vec::from_iter(rules.filter(|rule| rule.applies_to_existing_versions()));
-    (!rules.is_empty()).then(|| IndexEntry {
+/// Returns the entry from which a disk learns that it must scan the keys of a bucket, if it must. It
+/// has the revision, so that the scan also restarts if equal rules are deleted and put again.
+pub(crate) fn create_existing_rules_entry(record: &BucketRecord) -> Option<IndexEntry> {
+    let bucket = record.get_bucket()?;
+    let mut rules = bucket.settings.list_replication_rules().iter();
+    rules.any(|rule| rule.applies_to_existing_versions()).then(|| IndexEntry {
         key: format!("{EXISTING_RULES_SCOPE}{}", bucket.name).into(),
-        summary: encode_value(&compute_rules_digest(&rules)),
+        summary: encode_value(&record.get_revision()),
     })
 }
 

@@ -107,13 +107,9 @@ impl<'a> ExistingSelection<'a> {
     }
 
     pub(crate) fn compute_digest(&self) -> u64 {
-        compute_rules_digest(&self.rules)
+        let digest: [u8; 32] = Sha256::digest(encode_value(&self.rules)).into();
+        u64::from_be_bytes(digest.as_chunks().0[0])
     }
-}
-
-pub(super) fn compute_rules_digest(rules: &[&ReplicationRule]) -> u64 {
-    let digest: [u8; 32] = Sha256::digest(encode_value(&rules)).into();
-    u64::from_be_bytes(digest.as_chunks().0[0])
 }
 
 /// How far the existing versions of a key have been queued for one destination.
