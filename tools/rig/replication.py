@@ -34,7 +34,6 @@ BUCKET = "masters"
 REMOTE_NODE_COUNT = 3
 # Added to --base-port.
 REMOTE_PORT_OFFSET, LINK_PORT_OFFSET, WEBHOOK_PORT_OFFSET = 40, 50, 51
-PROBER_COUNT = 4
 VARIANTS = ("master", "peak", "peak-without-rules", "saturated", "saturated-without-rules")
 
 
@@ -96,7 +95,7 @@ class ReplicationRun(SteadyRun):
             arguments += f" --rate-limit {rate}"
         # Short masters make the copies start within the warm-up.
         deadline_s = options.warm_up + options.window + INGEST_MARGIN_S
-        return f"{arguments} --clients 4 --parts 8-16 --deadline {deadline_s}"
+        return f"{arguments} --clients 2 --parts 8-16 --deadline {deadline_s}"
 
     def add_rules(self, existing_status: str) -> None:
         queue = {"QueueArn": "arn:barrow:sqs::pipeline:webhook", "Events": ["s3:ObjectCreated:*"]}
@@ -240,7 +239,7 @@ def main() -> int:
     add_option("--link-mb-s", type=float, default=math.inf, help="the rate of the link")
     add_option("--round-trip-ms", type=float, default=80)
     add_option("--parts", type=int, default=96, help="of the variant master")
-    add_option("--probers", type=int, default=PROBER_COUNT, help="clients that time events")
+    add_option("--probers", type=int, default=1, help="clients that time events")
     add_option("--warm-up", type=float, default=25, help="ingest time before the window")
     add_option("--window", type=float, default=30, help="measured ingest time")
     options = parse_options(parser)
