@@ -4,6 +4,7 @@
 //! checked when a record first names the disk as a holder. An [inventory pass](super::pass) checks
 //! all registers and files, after each start and then periodically.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -22,12 +23,15 @@ pub(super) const BATCH_DELAY: Duration = Duration::from_secs(1);
 pub(super) const CHECK_CONCURRENCY: usize = 4;
 pub(super) const VERSION_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) async fn collect_changes(replica: &MaintainedReplica) {
+pub(crate) async fn collect_changes(replica: Arc<MaintainedReplica>) {
     let worker = replica.workers.register_worker("record-changes");
     let mut changes = replica.disk.get_registers().subscribe_to_changes();
     let queue = &replica.repair_queue;
     while let Some(register) = queue.receive_change(&mut changes).await {
-        if !(queue.is_clear(register) && is_known_healthy(replica, register)) {
+        if replica.disk.is_blank() && !replica.is_serving() && !queue.has_finished_pass() {
+            // The disk copies every record of its set, and a pass needs no memory for each of them.
+            queue.invalidate_entries();
+        } else if !(queue.is_clear(register) && is_known_healthy(&replica, register)) {
             queue.add_check(register, Check::Record);
         }
         worker.record_success();

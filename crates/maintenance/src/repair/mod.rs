@@ -22,9 +22,10 @@ use crate::repair_queue::Lane;
 
 /// Runs while the disk is open.
 pub async fn run_repair(replica: Arc<MaintainedReplica>) {
+    // It has its own task, because sorting a long backlog would make it miss changes and force a pass.
+    let _collector = replica.environment.spawn_scoped(collect_changes(replica.clone()));
     tokio::join!(
         biased;
-        collect_changes(&replica),
         maintain_queue(&replica),
         run_passes(&replica),
         set_flag_when_checked(&replica),

@@ -3,7 +3,8 @@
 //! A pass runs beside the queue of checks and only adds to it, so that status never waits for one.
 //! On a full hard disk a pass takes many minutes. Such a *long* pass pauses between objects and
 //! compares only names if it is periodic. One that an operator requests compares sizes, and pauses only
-//! for clients. The pass after a start never pauses, because the disk is no holder until it ends.
+//! for clients. The pass after a start never pauses, because the disk is no holder until it ends,
+//! unless it finds more missing objects than repair can keep in memory.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::records::ALL_OBJECTS_SCOPE;
 use barrow_replica::{RepairListener, list_open_uploads};
 use barrow_set_client::Worker;
-use barrow_types::{Limit, RegisterId, UploadRef};
+use barrow_types::{Limit, RegisterId, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register, discard_damaged_shards};
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::Check;
+use crate::repair_queue::{Check, Lane};
 use crate::set_scan::is_serving_clients;
 
 const PAGE_SIZE: Limit<usize> = Limit::new(256, 2);
@@ -38,6 +39,9 @@ const PAUSE_FACTOR: u32 = 200;
 /// A seek. A pass that took longer for each object and shard has waited for other work.
 const MAX_CHECK_COST: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_hours(24);
+/// A pass that has found this many missing objects keeps at most as many waiting for repair. Each takes
+/// about 700 bytes, so refilling all 60 disks of a node would otherwise take tens of GB.
+pub(super) const MAX_BACKLOG: Limit<usize> = Limit::new(16_384, 1);
 const LISTING_ATTEMPT_COUNT: usize = 5;
 
 pub(super) async fn run_passes(replica: &MaintainedReplica) {
@@ -55,9 +59,12 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
             started_at: Instant::now(),
             paused_time: Mutex::default(),
             object_count: AtomicU64::new(0),
+            missing_count: AtomicU64::new(0),
             shard_count: AtomicU64::new(0),
         };
-        if worker.record_run(pass.run_pass().await).is_none() {
+        let result = pass.run_pass().await;
+        queue.set_backlog_partial(false);
+        if worker.record_run(result).is_none() {
             sleep(BATCH_DELAY).await;
             pause = Duration::ZERO;
             continue;
@@ -88,6 +95,8 @@ struct Pass<'a> {
     /// The time for which the pass has yielded to uploads.
     paused_time: Mutex<Duration>,
     object_count: AtomicU64,
+    /// The objects for which this pass has caused a repair.
+    missing_count: AtomicU64,
     /// Of the objects checked so far.
     shard_count: AtomicU64,
 }
@@ -155,7 +164,10 @@ impl Pass<'_> {
             Ok(None) => {}
             // The queue repeats the check, in order with those that later changes cause.
             Ok(Some(result)) if !result.needs_repair => queue.add_check(register, Check::Holders),
-            _ => queue.schedule_file_check(register),
+            _ => {
+                self.missing_count.fetch_add((!queue.has_task(register)).into(), Relaxed);
+                queue.schedule_file_check(register);
+            }
         }
         let is_urgent = self.is_requested && !is_serving_clients(&self.replica.disk.get_report());
         if !queue.is_pass_requested(queue.get_next_pass())
@@ -185,8 +197,24 @@ impl Pass<'_> {
             let check_files = |register| self.check_files(register);
             stream::iter(registers).for_each_concurrent(CHECK_CONCURRENCY, check_files).await;
             self.worker.track_step(self.replica.repair_queue.flush_checks()).await;
+            if next_key.is_some() {
+                self.wait_for_short_backlog().await;
+            }
         }
         Ok(())
+    }
+
+    /// Repairs that have failed do not count, because they may never succeed.
+    async fn wait_for_short_backlog(&self) {
+        let queue = &self.replica.repair_queue;
+        while self.missing_count.load(Relaxed) >= MAX_BACKLOG.get() as u64
+            && queue.count_tasks(Lane::Regular) >= MAX_BACKLOG.get()
+        {
+            mark_rare_branch!("an inventory pass waits for repair");
+            queue.set_backlog_partial(true);
+            sleep(BATCH_DELAY).await;
+            *self.paused_time.lock() += BATCH_DELAY;
+        }
     }
 }
 

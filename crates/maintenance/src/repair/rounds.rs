@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
+use barrow_protocol::messages::MissingHolders;
 use barrow_replica::RepairListener;
 use barrow_set_client::Worker;
-use barrow_types::{MemberIndex, READ_QUORUM, RegisterId, WRITE_QUORUM};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::object::{ObjectRepair, Outcome};
+use super::pass::MAX_BACKLOG;
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::{Lane, Task};
+use crate::repair_queue::{Check, Lane, Task};
 use crate::set_scan::SetScan;
 
 /// A round starts no shard after this long, so that a more urgent object need not wait for it.
@@ -38,10 +40,13 @@ pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
     loop {
         let tasks = wait_for_due_tasks(replica, worker, lane).await;
         let started_at = Instant::now();
-        let scan = Mutex::new(scan_live_members(replica).await);
-        let (deadline, shard_permits) =
-            (started_at + ROUND_DURATION, Semaphore::new(MAX_SHARDS_IN_FLIGHT));
-        let round = Round { replica, lane, scan, shard_permits, worker, deadline };
+        let scan = scan_live_members(replica).await;
+        if lane == Lane::Regular && replica.repair_queue.is_backlog_partial() {
+            check_urgent_objects(replica, &scan);
+        }
+        let deadline = started_at + ROUND_DURATION;
+        let shard_permits = Semaphore::new(MAX_SHARDS_IN_FLIGHT);
+        let round = Round { replica, lane, scan: scan.into(), shard_permits, worker, deadline };
         let task_count = tokio::select! {
             biased;
             task_count = round.run_tasks(tasks) => task_count,
@@ -54,6 +59,22 @@ pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
         drop(round);
         sleep(pause.max(MIN_ROUND_INTERVAL.saturating_sub(started_at.elapsed()))).await;
     }
+}
+
+/// Queues the objects that other members lack too, because the pass may reach them only much later.
+fn check_urgent_objects(replica: &MaintainedReplica, scan: &SetScan) {
+    let (queue, own) = (&replica.repair_queue, MemberSet::from_iter([replica.member]));
+    // The members whose passes are running too list only what this disk's pass finds at the same time.
+    let is_urgent = |missing: &MissingHolders| !((missing.lacking & scan.audited) - own).is_empty();
+    let urgent =
+        scan.missing_holders.iter().filter(|(id, it)| is_urgent(it) && !queue.has_task(**id));
+    let mut registers = Vec::from_iter(urgent.map(|(&register, _)| register));
+    registers.sort_by_key(|&register| (scan.get_sources(register) - own).len());
+    // The pass keeps the backlog at its limit and a page, so these need an allowance of their own.
+    let queued_count =
+        scan.missing_holders.values().filter(|it| is_urgent(it)).count() - registers.len();
+    registers.truncate(MAX_BACKLOG.get().saturating_sub(queued_count));
+    registers.into_iter().for_each(|register| queue.add_check(register, Check::Record));
 }
 
 async fn scan_live_members(replica: &MaintainedReplica) -> SetScan {
@@ -189,7 +210,6 @@ impl Round<'_> {
 
 #[cfg(test)]
 mod tests {
-    use barrow_protocol::messages::MissingHolders;
     use barrow_types::SET_SIZE;
 
     use super::*;

@@ -131,6 +131,8 @@ struct RepairQueueState {
     finished_pass: u64,
     /// The entries are complete if `finished_pass` is higher.
     outdated_pass: u64,
+    /// Whether the running pass has waited for repair, so that more tasks will probably follow.
+    is_backlog_partial: bool,
     /// The registers whose last result was [`CheckResult::is_damaged`].
     damaged: BTreeSet<RegisterId>,
     has_unstored_damage: bool,
@@ -190,7 +192,9 @@ impl RepairQueue {
             repaired_bytes: state.repaired_bytes,
             bytes_per_second,
             is_blocked,
-            remaining_seconds: pending_bytes.checked_div(bytes_per_second).filter(|_| !is_blocked),
+            remaining_seconds: pending_bytes
+                .checked_div(bytes_per_second)
+                .filter(|_| !is_blocked && !state.is_backlog_partial),
         }
     }
 
@@ -385,6 +389,19 @@ impl RepairQueue {
             .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let now = Instant::now();
         entries.take(limit).map(|(&id, entry)| (id, entry.to_missing_holders(now))).collect()
+    }
+
+    pub(crate) fn count_tasks(&self, lane: Lane) -> usize {
+        let state = self.state.lock();
+        state.entries.values().filter(|it| it.task.is_some_and(|task| task.lane == lane)).count()
+    }
+
+    pub(crate) fn is_backlog_partial(&self) -> bool {
+        self.state.lock().is_backlog_partial
+    }
+
+    pub(crate) fn set_backlog_partial(&self, is_partial: bool) {
+        self.state.lock().is_backlog_partial = is_partial;
     }
 
     pub(crate) fn list_tasks(&self) -> Vec<(RegisterId, Task)> {

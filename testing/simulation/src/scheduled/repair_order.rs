@@ -1,18 +1,21 @@
-//! Objects that cannot be repaired delay no other.
+//! Objects that cannot be repaired delay no other, and a refill takes the weakest objects first.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_gateway::PutRequest;
+use barrow_maintenance::get_disk_status;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ReadManifest;
+use barrow_protocol::reports::Health;
 use barrow_types::{ObjectKey, RegisterId};
 use tokio::time::{Instant, sleep};
 
 use super::status::{SECOND, drop_shards_from};
-use super::{ONE_SET, delay_calls, run_test};
+use super::{ONE_SET, delay_calls, delay_method, run_test, run_test_with_parameters};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
+use crate::world::{Parameters, Snapshot};
 
 const SHARDED_SIZE: usize = 20_000;
 
@@ -62,5 +65,43 @@ fn unavailable_objects_do_not_delay_the_repair_of_a_readable_one() -> Result<()>
             sleep(SECOND).await;
         }
         Ok(())
+    })
+}
+
+#[test]
+fn refill_keeps_few_objects_in_memory_and_takes_the_weakest_early() -> Result<()> {
+    const OBJECT_COUNT: usize = 60;
+    let shrink_limits = |parameters: &mut Parameters| parameters.limit_mask = u64::MAX;
+    run_test_with_parameters(1, ONE_SET, shrink_limits, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        put_objects(workload, "a", OBJECT_COUNT).await?;
+        ensure!(workload.get_status().await?.health == Health::Healthy);
+        // The pass reaches this key last, and the last member never gets its shard.
+        drop_shards_from(world, 11);
+        put_objects(workload, "z", 1).await?;
+        let weakest = RegisterId::for_key(&ObjectKey::new(&workload.keys[0].name.bucket, "z0"));
+        let weakest_prefix = String::from_iter(weakest.0.map(|byte| format!("{byte:02x}")));
+        sleep(Duration::from_mins(1)).await;
+
+        let node = set.get_node(0);
+        world.kill_node(node);
+        set.replace_files(0, Snapshot::new_empty());
+        delay_method(world, ReadManifest::METHOD, SECOND);
+        world.restart_node(node);
+        let started_at = Instant::now();
+        loop {
+            sleep(SECOND / 4).await;
+            let mut shards = Vec::from_iter(set.drives[0].list_files().into_keys());
+            shards.retain(|path| path.ends_with(".shard"));
+            let has_weakest = shards.iter().any(|path| path.contains(&weakest_prefix));
+            ensure!(has_weakest || shards.len() < OBJECT_COUNT / 2, "the weakest object is late");
+            let status = get_disk_status(&world.get_endpoint(node).node.slots[0]);
+            let pending_count = status.map_or(0, |status| status.repair.pending_objects);
+            ensure!(pending_count <= 8, "{pending_count} objects are in memory");
+            if shards.len() > OBJECT_COUNT {
+                return Ok(());
+            }
+            ensure!(started_at.elapsed() < Duration::from_mins(10), "the refill does not end");
+        }
     })
 }
