@@ -24,6 +24,7 @@ use crate::{
     DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, File, FileSystem, Volume,
 };
 use queue::{JobId, Queue};
+use sync_turn::RegisterTurn;
 
 pub(crate) use slices::{Group, MAX_GROUP_BYTES};
 
@@ -44,7 +45,7 @@ pub enum IoClass {
 }
 
 /// The shard bytes that a job moves.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transfer {
     None,
     Read(u64),
@@ -54,6 +55,9 @@ pub(crate) enum Transfer {
 }
 
 impl Transfer {
+    /// The write of a manifest that is fsynced with the next group.
+    pub const MANIFEST: Self = Self::GroupedWrite(0);
+
     fn get_size(self) -> u64 {
         match self {
             Self::None => 0,
@@ -104,6 +108,8 @@ struct Scheduler {
     /// When the earliest running timer expires.
     timer_deadline: Mutex<Option<Instant>>,
     ready_to_sync: Notify,
+    /// Present while the registers wait for the end of a group. It is locked after `queue`.
+    register_request: Mutex<Option<oneshot::Sender<RegisterTurn>>>,
 }
 
 impl DiskIo {
@@ -114,6 +120,7 @@ impl DiskIo {
             environment: OnceLock::new(),
             timer_deadline: Mutex::default(),
             ready_to_sync: Notify::new(),
+            register_request: Mutex::default(),
         }))
     }
 

@@ -130,7 +130,8 @@ impl<J> Queue<J> {
 
     /// Queues `job`, or returns it if its lane is full.
     pub fn push_job(&mut self, request: Request, job: J, now: Instant) -> Result<JobId, J> {
-        if request.class == IoClass::Client {
+        // Repair stores manifests too.
+        if request.class == IoClass::Client && request.transfer != Transfer::MANIFEST {
             self.client_active_at = Some(now);
         }
         let index = match (request.class, request.transfer) {

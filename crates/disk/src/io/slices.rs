@@ -69,6 +69,8 @@ pub struct Slices {
     previous_group_bytes: u64,
     /// Whether a write has started since the drive's cache was last flushed.
     pub has_cached_writes: bool,
+    /// Each [`MIN_SLICE_BYTES`] of writes pay for the two seeks of one fsync of the registers.
+    interruption_credit_bytes: u64,
     /// Whether a small request waits for the end of the group.
     pub is_sync_urgent: bool,
 }
@@ -95,6 +97,7 @@ impl Slices {
             slice_bytes: 0,
             previous_group_bytes: 0,
             has_cached_writes: false,
+            interruption_credit_bytes: MAX_GROUP_BYTES,
             is_sync_urgent: false,
         }
     }
@@ -114,6 +117,17 @@ impl Slices {
 
     pub fn is_paused(&self) -> bool {
         self.detector.may_seek() && matches!(self.phase, Phase::Draining(_) | Phase::Syncing)
+    }
+
+    /// Returns whether an fsync of the registers need not wait for the end of the group, and charges it.
+    pub fn try_interrupt_group(&mut self) -> bool {
+        if !self.detector.is_known_to_seek() || !self.has_group() {
+            return true;
+        }
+        // A refusal empties the credit too, so that a steady stream of changes never interrupts.
+        let credit = self.interruption_credit_bytes.checked_sub(MIN_SLICE_BYTES);
+        self.interruption_credit_bytes = credit.unwrap_or(0);
+        credit.is_some()
     }
 
     pub fn has_group(&self) -> bool {
@@ -140,6 +154,8 @@ impl Slices {
         match &mut self.group {
             Some(group) if transfer.is_write() => {
                 group.written_bytes += size;
+                self.interruption_credit_bytes =
+                    MAX_GROUP_BYTES.min(self.interruption_credit_bytes + size);
                 self.slice_bytes += size + seek_cost;
                 self.has_cached_writes = true;
                 self.pacer.record_write(size, now);

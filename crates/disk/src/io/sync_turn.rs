@@ -3,7 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 use super::seek_detector::SLOW_SYNC_TIME;
 use super::{DiskIo, Group};
@@ -12,14 +13,26 @@ use crate::File;
 /// A slow fsync is repeated until it is quick, up to this often. On a hard disk, a repetition is slow
 /// only if it meets the fsync of a metadata job.
 const MAX_REPEAT_COUNT: usize = 3;
+/// A group does not end while its first write hangs, and ends late on a slow disk.
+const REGISTER_TURN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Once its group is due, only metadata jobs start until this is dropped.
 pub(crate) struct SyncTurn<'a>(&'a DiskIo);
+
+/// The group that has granted it keeps the transfers paused until this is dropped.
+pub(crate) struct RegisterTurn {
+    _sender: oneshot::Sender<()>,
+}
 
 impl DiskIo {
     /// Returns whether the device behaves like a hard disk. It is assumed to until it is measured.
     pub(crate) fn may_seek(&self) -> bool {
         self.0.queue.lock().slices.detector.may_seek()
+    }
+
+    /// Unlike [`Self::may_seek`], it is false until the device has been measured.
+    pub(crate) fn is_known_to_seek(&self) -> bool {
+        self.0.queue.lock().slices.detector.is_known_to_seek()
     }
 
     /// Returns whether a commit should wait for the next group instead of interrupting the disk.
@@ -36,6 +49,29 @@ impl DiskIo {
     pub(crate) fn expedite_sync(&self) {
         self.0.queue.lock().slices.is_sync_urgent = true;
         self.start_jobs();
+    }
+
+    /// Returns when the registers may be fsynced. Under a steady stream of changes, a hard disk does that
+    /// once at the end of each group, and keeps its transfers paused until the result is dropped.
+    pub(crate) async fn wait_for_register_turn(&self) -> Option<RegisterTurn> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut queue = self.0.queue.lock();
+            if queue.slices.try_interrupt_group() {
+                return None;
+            }
+            *self.0.register_request.lock() = Some(sender);
+        }
+        self.expedite_sync();
+        timeout(REGISTER_TURN_TIMEOUT, receiver).await.ok()?.ok()
+    }
+
+    /// Lets the registers be fsynced if they wait for that, and returns afterwards.
+    pub(crate) async fn grant_register_turn(&self) {
+        let Some(request) = self.0.register_request.lock().take() else { return };
+        let (_sender, receiver) = oneshot::channel();
+        _ = request.send(RegisterTurn { _sender });
+        _ = receiver.await;
     }
 
     /// Waits until the current group is due and its writes have finished.
@@ -92,5 +128,9 @@ impl Drop for SyncTurn<'_> {
         // The task of another opening of the disk must repeat its request.
         self.0.0.ready_to_sync.notify_waiters();
         self.0.start_jobs();
+        let mut queue = self.0.0.queue.lock();
+        let mut request = self.0.0.register_request.lock();
+        request.take_if(|_| !queue.slices.has_group());
+        queue.slices.is_sync_urgent |= request.is_some();
     }
 }

@@ -38,7 +38,7 @@ use crate::{DiskError, DiskResult, DiskState, FileSystem, OpenMode};
 /// Enough for the branch pages. Leaves come from the kernel's page cache, which all disks share.
 const CACHE_SIZE: usize = 2 << 20;
 /// Either limit triggers a checkpoint. Writes wait for it, so it must stay short on a hard disk.
-const MAX_LOGGED_REGISTERS: Limit<usize> = Limit::new(64, 2);
+const MAX_LOGGED_REGISTERS: Limit<usize> = Limit::new(256, 2);
 const MAX_LOG_SIZE: u64 = 256 << 10;
 /// The log grows by zeros in steps of this size. An fsync that changes no file size does not write
 /// the file system's journal, which saves a hard disk two seeks.

@@ -102,6 +102,9 @@ async fn run_writer(
         if queue.recv_many(&mut operations, MAX_BATCH_SIZE).await == 0 {
             return;
         }
+        let _turn = io.wait_for_register_turn().await;
+        let remaining_count = MAX_BATCH_SIZE - operations.len();
+        operations.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(remaining_count));
         let (database, space) = (database.clone(), space.clone());
         let commit = io.run_job(IoClass::Metadata, move |file_system| {
             let written_bytes = database.file.get_written_bytes();

@@ -333,6 +333,11 @@ impl File for LocalFile {
         self.file.set_len(size).and_then(|()| self.reserve_growth(size))
     }
 
+    /// Linux starts the writeback of the dirty pages that it is asked to evict, and keeps them.
+    fn start_writeback(&self) -> io::Result<()> {
+        self.evict_cached_pages()
+    }
+
     fn evict_cached_pages(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }

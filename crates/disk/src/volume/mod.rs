@@ -98,6 +98,11 @@ pub trait File: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Starts to write the file's changed pages to the device, and does not wait for them.
+    fn start_writeback(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Makes the next reads of the file, through any handle, come from the device.
     fn evict_cached_pages(&self) -> io::Result<()> {
         Ok(())

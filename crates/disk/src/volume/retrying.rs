@@ -169,6 +169,10 @@ impl File for RetryingFile {
         add_path(&self.path, retry_operation(&self.errors, || self.file.set_size(size)))
     }
 
+    fn start_writeback(&self) -> io::Result<()> {
+        add_path(&self.path, self.file.start_writeback())
+    }
+
     fn evict_cached_pages(&self) -> io::Result<()> {
         add_path(&self.path, self.file.evict_cached_pages())
     }

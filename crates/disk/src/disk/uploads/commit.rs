@@ -1,4 +1,4 @@
-//! Adds staged shards and markers to their uploads' directories, and fsyncs those.
+//! Adds staged shards, manifests and markers to their uploads' directories, and fsyncs those.
 
 use std::sync::{Arc, Weak};
 
@@ -6,6 +6,7 @@ use barrow_types::{PartInfo, UploadRef};
 use tokio::sync::oneshot;
 
 use super::directory::{Directory, DirectoryAccess};
+use super::records::TemporaryManifest;
 use super::writer::TemporaryShard;
 use crate::format::UploadFile;
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
@@ -20,9 +21,33 @@ pub struct StagedShard {
     pub(super) requester: Option<CommitRequester>,
 }
 
+/// The fsynced file that a commit renames. Weak, so that cancelling the commit removes the file.
+pub(super) enum Source {
+    Shard(Weak<TemporaryShard>),
+    Manifest(Weak<TemporaryManifest>),
+    /// A marker, which is created instead.
+    Empty,
+}
+
+/// A [`Source`] whose commit has begun.
+enum HeldSource {
+    Shard(Arc<TemporaryShard>),
+    Manifest(Arc<TemporaryManifest>),
+    Empty,
+}
+
+impl Source {
+    fn upgrade(&self) -> Option<HeldSource> {
+        match self {
+            Self::Shard(shard) => shard.upgrade().map(HeldSource::Shard),
+            Self::Manifest(manifest) => manifest.upgrade().map(HeldSource::Manifest),
+            Self::Empty => Some(HeldSource::Empty),
+        }
+    }
+}
+
 pub struct PendingCommit {
-    /// `None` for a marker. Weak, so that cancelling the commit removes the file.
-    shard: Option<Weak<TemporaryShard>>,
+    source: Source,
     file: UploadFile,
     sender: ResultSender,
 }
@@ -34,25 +59,17 @@ impl StagedShard {
     /// Makes the shard a durable part of its upload.
     pub async fn commit(self) -> DiskResult<()> {
         let Self { shard, part, requester } = self;
-        let receiver = shard.directory.queue_commit(Some(&shard), UploadFile::Shard(part));
-        let is_grouped = requester.is_some_and(|requester| {
-            requester.send(shard.directory.clone()).is_ok()
-                || shard.disk.join_next_group(&shard.directory)
-        });
-        shard.disk.wait_for_commit(&shard.directory, receiver, is_grouped).await
+        let source = Source::Shard(Arc::downgrade(&shard));
+        shard.disk.commit_file(&shard.directory, source, UploadFile::Shard(part), requester).await
     }
 }
 
 impl Directory {
-    fn queue_commit(
-        &self,
-        shard: Option<&Arc<TemporaryShard>>,
-        file: UploadFile,
-    ) -> ResultReceiver {
+    fn queue_commit(&self, source: Source, file: UploadFile) -> ResultReceiver {
         let (sender, receiver) = oneshot::channel();
         let commits = &mut self.state.lock().pending_commits;
         commits.retain(|commit| !commit.sender.is_closed());
-        commits.push(PendingCommit { shard: shard.map(Arc::downgrade), file, sender });
+        commits.push(PendingCommit { source, file, sender });
         receiver
     }
 }
@@ -62,9 +79,24 @@ impl Disk {
     /// group of shards.
     pub async fn commit_marker(&self, upload: UploadRef, part: PartInfo) -> DiskResult<()> {
         let directory = self.0.uploads.get_directory(upload);
-        let receiver = directory.queue_commit(None, UploadFile::Marker(part));
+        let receiver = directory.queue_commit(Source::Empty, UploadFile::Marker(part));
         let is_grouped = self.join_next_group(&directory);
         self.wait_for_commit(&directory, receiver, is_grouped).await
+    }
+
+    /// Renames `source` to `file` durably. `requester` is present if a group has fsynced it.
+    pub(super) async fn commit_file(
+        &self,
+        directory: &Arc<Directory>,
+        source: Source,
+        file: UploadFile,
+        requester: Option<CommitRequester>,
+    ) -> DiskResult<()> {
+        let receiver = directory.queue_commit(source, file);
+        let is_grouped = requester.is_some_and(|requester| {
+            requester.send(directory.clone()).is_ok() || self.join_next_group(directory)
+        });
+        self.wait_for_commit(directory, receiver, is_grouped).await
     }
 
     /// Returns the result from `receiver`, and commits `directory` unless a group will.
@@ -120,7 +152,7 @@ impl Disk {
 /// The shards of one directory that commit together.
 struct Batch<'a> {
     access: DirectoryAccess<'a>,
-    shards: Vec<Option<Arc<TemporaryShard>>>,
+    sources: Vec<HeldSource>,
     files: Vec<UploadFile>,
     senders: Vec<ResultSender>,
     result: DiskResult<()>,
@@ -130,21 +162,29 @@ impl<'a> Batch<'a> {
     /// Takes the directory's pending commits, if it has any, and renames their files.
     fn rename_shards(access: DirectoryAccess<'a>) -> Option<Self> {
         let commits = std::mem::take(&mut access.directory.state.lock().pending_commits);
-        let (shards, files, senders): (Vec<_>, Vec<_>, Vec<_>) = commits
+        let (sources, files, senders): (Vec<_>, Vec<_>, Vec<_>) = commits
             .into_iter()
             .filter_map(|commit| {
-                let shard = commit.shard.map_or(Some(None), |shard| shard.upgrade().map(Some))?;
-                Some((shard, commit.file, commit.sender))
+                let source = commit.source.upgrade()?;
+                // A shard may have been discarded while the manifest waited for its fsync.
+                if let HeldSource::Manifest(manifest) = &source
+                    && let Err(error) = access.check_shards(&manifest.parts)
+                {
+                    _ = commit.sender.send(Err(error));
+                    return None;
+                }
+                Some((source, commit.file, commit.sender))
             })
             .collect();
         if files.is_empty() {
             return None;
         }
-        let result = access.create_entries(&files, |index, path| match &shards[index] {
-            Some(shard) => shard.rename_file(access.file_system, path),
-            None => access.file_system.open_file(path, OpenMode::Create).map(drop),
+        let result = access.create_entries(&files, |index, path| match &sources[index] {
+            HeldSource::Shard(shard) => shard.rename_file(access.file_system, path),
+            HeldSource::Manifest(manifest) => manifest.rename_file(access.file_system, path),
+            HeldSource::Empty => access.file_system.open_file(path, OpenMode::Create).map(drop),
         });
-        Some(Self { access, shards, files, senders, result })
+        Some(Self { access, sources, files, senders, result })
     }
 }
 
@@ -159,9 +199,9 @@ fn commit_directories(
     let batches: Vec<_> = accesses.filter_map(Batch::rename_shards).collect();
     let mut renamed = batches.iter().filter(|batch| batch.result.is_ok());
     let synced = renamed.try_for_each(|batch| batch.access.sync_new_entries());
-    for Batch { access, shards, files, senders, result } in batches {
+    for Batch { access, sources, files, senders, result } in batches {
         let result = access.finish_entries(&files, result.and(synced.clone()));
-        drop(shards);
+        drop(sources);
         access.remove_replaced_shards();
         disk.record_job_result(&result);
         senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));

@@ -18,6 +18,7 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, Inventory};
 
 /// How long a listing is kept after the last query about a single part.
 const CACHE_LIFETIME: Duration = Duration::from_secs(30);
+const CACHE_LIFETIME_AFTER_MANIFEST: Duration = Duration::from_secs(10);
 
 pub struct Directory {
     pub upload: UploadRef,
@@ -56,6 +57,11 @@ impl Directory {
         self.state.lock().has_only_own_shards
     }
 
+    /// Another program may have put any file into the directory.
+    pub fn distrust_shards(&self) {
+        self.state.lock().has_only_own_shards = false;
+    }
+
     pub fn is_expired(&self, now: Instant) -> bool {
         let state = self.state.lock();
         state.unsynced.is_empty() && state.expires_at.is_none_or(|time| time <= now)
@@ -73,6 +79,11 @@ impl Directory {
     /// Returns whether a manifest waits for shards of this upload.
     pub fn is_awaited(&self) -> bool {
         self.writer_finished.receiver_count() > 0
+    }
+
+    /// No more parts are expected, but a check of the object follows its publication.
+    pub fn expire_soon(&self) {
+        self.state.lock().expires_at = Some(Instant::now() + CACHE_LIFETIME_AFTER_MANIFEST);
     }
 
     pub fn get_cached_part(&self, number: PartNumber) -> Option<Inventory> {

@@ -71,6 +71,7 @@ impl Disk {
             return Ok(());
         }
         uploads.changes.lock().record_change(upload);
+        uploads.get_directory(upload).distrust_shards();
         let result = match self.get_inventory_for_catch_up(upload).await {
             Ok(inventory) => self.audit_shards(upload, inventory.committed).await.map(drop),
             // The shards in an unreadable directory count nowhere.

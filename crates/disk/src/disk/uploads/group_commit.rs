@@ -18,7 +18,7 @@ use std::time::Duration;
 use barrow_types::{Limit, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::commit::CommitRequester;
@@ -47,8 +47,6 @@ struct State {
     members: Vec<Member>,
     /// The directories whose pending commits wait for the next group.
     directories: BTreeMap<UploadRef, Arc<Directory>>,
-    /// The callers of [`Disk::wait_for_pause`].
-    pause_requests: Vec<oneshot::Sender<PauseGuard>>,
     /// The size of `members` and of the groups whose fsyncs are running.
     unsynced_bytes: u64,
     /// The writes that have not started.
@@ -58,13 +56,9 @@ struct State {
     has_task: bool,
 }
 
-/// A group starts its commit when all of these are dropped.
-pub struct PauseGuard {
-    _sender: mpsc::Sender<()>,
-}
-
 struct Member {
     file: Box<dyn File>,
+    /// The bytes of a shard, or 0 for a manifest.
     size: u64,
     sender: oneshot::Sender<DiskResult<CommitRequester>>,
 }
@@ -96,19 +90,6 @@ impl Disk {
             self.start_group_task(state);
         }
         is_busy
-    }
-
-    /// Ends the group of a busy hard disk early, and waits until its transfers have paused. The
-    /// caller's fsyncs then neither wait for new writes nor leave the journal for them.
-    pub(super) async fn wait_for_pause(&self) -> Option<PauseGuard> {
-        if !self.0.io.is_busy_seeking() {
-            return None;
-        }
-        let (sender, receiver) = oneshot::channel();
-        self.0.uploads.group_commit.state.lock().pause_requests.push(sender);
-        self.0.io.expedite_sync();
-        self.start_group_task(self.0.uploads.group_commit.state.lock());
-        receiver.await.ok()
     }
 
     fn start_group_task(&self, mut state: MutexGuard<State>) {
@@ -178,9 +159,7 @@ async fn run_groups(disk: Disk) {
     loop {
         {
             let mut state = group_commit.state.lock();
-            state.has_task = state.has_new_write
-                || !state.directories.is_empty()
-                || !state.pause_requests.is_empty();
+            state.has_task = state.has_new_write || !state.directories.is_empty();
             if !state.has_task {
                 return;
             }
@@ -199,30 +178,16 @@ async fn run_groups(disk: Disk) {
 }
 
 /// Fsyncs the files of `members`, and commits every directory that has asked for it by then.
+/// The registers come last, because their file is far from the journal.
 async fn commit_group(disk: Disk, group: Group, members: Vec<Member>) {
     let started_at = Instant::now();
-    let has_paused = serve_pause_requests(&disk).await;
-    if members.is_empty() || !has_paused {
-        // The drive still empties its cache, so creating the markers now takes none of its time. After a
-        // manifest it would take one more write of the journal.
-        commit_waiting_directories(&disk, Vec::new()).await;
-    }
+    // The drive still empties its cache, so creating the markers now takes none of its time.
+    commit_waiting_directories(&disk, Vec::new()).await;
     if !members.is_empty() {
         let requests = sync_members(&disk, &group, members, started_at).await;
         commit_waiting_directories(&disk, receive_commit_requests(requests).await).await;
     }
-}
-
-/// Returns once the callers of [`Disk::wait_for_pause`] have finished, and whether there were any.
-async fn serve_pause_requests(disk: &Disk) -> bool {
-    let requests = std::mem::take(&mut disk.0.uploads.group_commit.state.lock().pause_requests);
-    let (has_requests, (sender, mut receiver)) = (!requests.is_empty(), mpsc::channel(1));
-    for request in requests {
-        _ = request.send(PauseGuard { _sender: sender.clone() });
-    }
-    drop(sender);
-    receiver.recv().await;
-    has_requests
+    disk.0.io.grant_register_turn().await;
 }
 
 /// Commits `directories`, and those that wait for the next group.
@@ -242,21 +207,22 @@ async fn sync_members(
     started_at: Instant,
 ) -> Vec<oneshot::Receiver<Arc<Directory>>> {
     let size: u64 = members.iter().map(|member| member.size).sum();
+    let shard_count = members.iter().filter(|member| member.size > 0).count();
     let (files, senders): (Vec<_>, Vec<_>) =
         members.into_iter().map(|member| (member.file, member.sender)).collect();
     let result = sync_files(disk, files, started_at).await;
-    if result.is_ok() {
-        disk.0.io.record_sync(group, senders.len());
+    if result.is_ok() && shard_count > 0 {
+        disk.0.io.record_sync(group, shard_count);
     }
     disk.0.uploads.group_commit.state.lock().unsynced_bytes -= size;
     // Reads run between two groups too.
     let group_bytes = if disk.0.io.may_seek() { MAX_GROUP_BYTES / 2 * 3 } else { 0 };
     disk.0.write_meter.lock().set_group_bytes(group_bytes);
-    if senders.len() > 1 {
+    if shard_count > 1 {
         mark_rare_branch!("several shards share a group commit");
     }
     metrics::counter!("barrow_disk_fsync_groups_total").increment(1);
-    metrics::counter!("barrow_disk_fsync_group_shards_total").increment(senders.len() as u64);
+    metrics::counter!("barrow_disk_fsync_group_shards_total").increment(shard_count as u64);
 
     let send_result = |sender: oneshot::Sender<_>| {
         let (requester, request) = oneshot::channel();

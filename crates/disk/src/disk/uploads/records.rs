@@ -1,16 +1,21 @@
 //! Manifests, version markers and refusals.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use barrow_types::encoding::Versioned;
-use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef};
+use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use tokio::time::timeout;
 
-use super::directory::DirectoryAccess;
+use super::commit::Source;
+use super::directory::{Directory, DirectoryAccess};
+use super::group_commit::GroupedWrite;
 use crate::files::read_record_file;
 use crate::format::UploadFile;
-use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
+use crate::io::{Request, Transfer};
+use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
 
 /// The longest wait for the shards of a manifest.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(25);
@@ -49,16 +54,52 @@ impl Disk {
             return Err(DiskError::Io(format!("the shard of part {} is unreadable", part.number)));
         }
         let _ = timeout(WRITER_TIMEOUT, self.wait_for_writers(upload, &manifest.parts)).await;
-        let _pause = self.wait_for_pause().await;
-        self.access_directory(upload, move |access| {
-            let files = access.load_files()?;
-            let shards = manifest.parts.into_iter().map(UploadFile::Shard);
-            match shards.filter(|shard| !files.contains(shard)).count() {
-                0 => write_manifest(access, &encoded_manifest),
-                count => Err(DiskError::MissingShards { count }),
-            }
-        })
-        .await
+        let hash = ManifestHash::from_encoded(&encoded_manifest);
+        // It keeps the cached state of the directory from one step to the next.
+        let directory = self.0.uploads.get_directory(upload);
+        if self.0.io.is_known_to_seek() {
+            let path = self.0.temporary_files.generate_path();
+            let exists = AtomicBool::new(false);
+            let file =
+                TemporaryManifest { disk: self.clone(), path, exists, parts: manifest.parts };
+            self.store_manifest_with_group(&directory, file.into(), hash, encoded_manifest).await?;
+        } else {
+            let store = move |access: &DirectoryAccess| {
+                access.check_shards(&manifest.parts)?;
+                access.add_files(&[UploadFile::Manifest(hash)], |_, path| {
+                    access.disk.replace_file(access.file_system, path, &encoded_manifest)
+                })
+            };
+            self.access_directory(upload, store).await?;
+        }
+        directory.expire_soon();
+        Ok(hash)
+    }
+
+    /// On a hard disk, any number of manifests then share the two journal writes of a group.
+    async fn store_manifest_with_group(
+        &self,
+        directory: &Arc<Directory>,
+        manifest: Arc<TemporaryManifest>,
+        hash: ManifestHash,
+        contents: Bytes,
+    ) -> DiskResult<()> {
+        mark_rare_branch!("a manifest joins a group");
+        let checked = manifest.clone();
+        self.access_directory(directory.upload, move |it| it.check_shards(&checked.parts)).await?;
+        // As a transfer it waits while a group is committed. It precedes the shards in the queue.
+        let mut request = Request::new(IoClass::Client, Transfer::MANIFEST);
+        request.since = request.since.checked_sub(WRITER_TIMEOUT).unwrap_or(request.since);
+        let written = manifest.clone();
+        let grouped = GroupedWrite::new(self, 0);
+        let write = self.run_request(request, move |_, file_system| {
+            grouped.run_write(|| written.write_file(file_system, &contents))
+        });
+        let pending_sync = write.await?;
+        self.0.io.expedite_sync();
+        let requester = pending_sync.wait_until_synced().await?;
+        let source = Source::Manifest(Arc::downgrade(&manifest));
+        self.commit_file(directory, source, UploadFile::Manifest(hash), Some(requester)).await
     }
 
     /// Waits for the uncommitted shards of `parts`. Each ends its group early once it is written.
@@ -101,12 +142,53 @@ pub fn read_manifest_file(
     Ok(contents.into())
 }
 
-fn write_manifest(access: &DirectoryAccess, encoded_manifest: &[u8]) -> DiskResult<ManifestHash> {
-    let hash = ManifestHash::from_encoded(encoded_manifest);
-    access.add_files(&[UploadFile::Manifest(hash)], |_, path| {
-        access.disk.replace_file(access.file_system, path, encoded_manifest)
-    })?;
-    // No more parts are expected.
-    access.directory.state.lock().expires_at = None;
-    Ok(hash)
+impl DirectoryAccess<'_> {
+    /// Reads the directory, and fails unless it has a durable shard of each of `parts`.
+    pub fn check_shards(&self, parts: &[PartInfo]) -> DiskResult<()> {
+        let files = self.load_files()?;
+        let shards = parts.iter().cloned().map(UploadFile::Shard);
+        match shards.filter(|shard| !files.contains(shard)).count() {
+            0 => Ok(()),
+            count => Err(DiskError::MissingShards { count }),
+        }
+    }
+}
+
+/// A manifest under `tmp/`. Dropping it removes the file.
+pub struct TemporaryManifest {
+    disk: Disk,
+    path: String,
+    exists: AtomicBool,
+    pub parts: Vec<PartInfo>,
+}
+
+impl TemporaryManifest {
+    /// Returns the file, which is not fsynced.
+    fn write_file(
+        &self,
+        file_system: &dyn FileSystem,
+        contents: &[u8],
+    ) -> DiskResult<Box<dyn File>> {
+        self.disk.0.space.charge_record_file(contents.len() as u64)?;
+        self.exists.store(true, Ordering::Relaxed);
+        let file = file_system.open_file(&self.path, OpenMode::Create)?;
+        file.write_all_at(contents, 0)?;
+        // Otherwise its own fsync would allocate its blocks, and write the journal once more for that.
+        file.start_writeback()?;
+        Ok(file)
+    }
+
+    pub fn rename_file(&self, file_system: &dyn FileSystem, path: &str) -> std::io::Result<()> {
+        file_system.rename_file(&self.path, path)?;
+        self.exists.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl Drop for TemporaryManifest {
+    fn drop(&mut self) {
+        if *self.exists.get_mut() {
+            self.disk.abandon_file(std::mem::take(&mut self.path), None);
+        }
+    }
 }

@@ -177,6 +177,10 @@ impl File for FaultyFile {
         file.set_size(size)
     }
 
+    fn start_writeback(&self) -> io::Result<()> {
+        self.inner.start_writeback()
+    }
+
     fn evict_cached_pages(&self) -> io::Result<()> {
         self.inner.evict_cached_pages()
     }

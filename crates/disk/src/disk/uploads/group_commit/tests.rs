@@ -3,7 +3,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Barrier, Once};
 
-use barrow_types::{UploadId, UploadRef};
+use barrow_types::encoding::Versioned;
+use barrow_types::{Manifest, ObjectKey, UploadId, UploadRef};
 use futures::FutureExt;
 use futures::future::try_join_all;
 
@@ -103,23 +104,62 @@ async fn marker_waits_for_an_open_group_which_a_failed_write_also_ends() {
     wait_until(|| !disk.0.io.is_busy_seeking()).await;
 }
 
-#[tokio::test]
-async fn group_starts_its_fsyncs_only_after_the_pause_that_was_requested() {
-    let fixture = Fixture::new().await;
-    let (disk, is_synced) = (&fixture.disk, Arc::new(AtomicBool::new(false)));
+/// Makes the disk count as a hard disk, and opens a group that stays open until a file is added.
+async fn open_group_on_hard_disk(disk: &Disk) {
+    wait_until(|| {
+        let first_sync = Once::new();
+        let file = FakeFile(move || {
+            first_sync.call_once(|| std::thread::sleep(Duration::from_millis(50)));
+            Ok(())
+        });
+        disk.0.io.sync_and_measure(&file, Some(Instant::now())).unwrap();
+        disk.0.io.is_known_to_seek()
+    })
+    .await;
     let request = Request::new(IoClass::Client, Transfer::GroupedWrite(1));
     disk.run_request(request, |_, _| Ok(())).await.unwrap();
+}
+
+#[tokio::test]
+async fn manifest_is_fsynced_with_its_group_and_leaves_no_file_if_that_fails() {
+    let fixture = Fixture::new().await;
+    let part = fixture.commit_part(1, 0, 800).await.unwrap();
+    let manifest = Manifest::new(ObjectKey::new("bucket", "key"), UPLOAD.id, vec![part]);
+    for has_failing_member in [true, false] {
+        open_group_on_hard_disk(&fixture.disk).await;
+        let sync =
+            move || if has_failing_member { Err(io::Error::other("injected")) } else { Ok(()) };
+        // Unlike `add_file`, this does not end the group.
+        let (sender, _receiver) = oneshot::channel();
+        let member = Member { file: Box::new(FakeFile(sync)), size: 0, sender };
+        fixture.disk.0.uploads.group_commit.state.lock().members.push(member);
+        let result = fixture.disk.store_manifest(UPLOAD, manifest.to_bytes()).await;
+        assert_eq!(result.is_err(), has_failing_member);
+        assert_eq!(fixture.get_inventory().await.manifests, Vec::from_iter(result));
+        wait_until(|| fixture.count_temporary_files() == 0).await;
+    }
+}
+
+#[tokio::test]
+async fn frequent_register_changes_wait_for_the_end_of_the_group() {
+    let fixture = Fixture::new().await;
+    let (disk, is_synced) = (&fixture.disk, Arc::new(AtomicBool::new(false)));
+    open_group_on_hard_disk(disk).await;
+    for _ in 0..8 {
+        assert!(matches!(disk.0.io.wait_for_register_turn().now_or_never(), Some(None)));
+    }
+    let mut turn = Box::pin(disk.0.io.wait_for_register_turn());
+    assert!((&mut turn).now_or_never().is_none());
     let file_is_synced = is_synced.clone();
     let pending = add_file(disk, move || {
         file_is_synced.store(true, SeqCst);
         Ok(())
     });
-
-    let pause = disk.wait_for_pause().await.expect("the disk has an open group");
-    disk.store_markers(UPLOAD, vec![encode_part(1, 0, PART_SIZE).0]).await.unwrap();
-    assert!(!is_synced.load(SeqCst));
-    drop(pause);
-    pending.wait_until_synced().await.unwrap();
+    drop(pending);
+    let turn = turn.await.expect("the group grants the turn");
+    assert!(is_synced.load(SeqCst) && disk.0.io.is_busy_seeking());
+    drop(turn);
+    wait_until(|| !disk.0.io.is_busy_seeking()).await;
 }
 
 #[tokio::test]

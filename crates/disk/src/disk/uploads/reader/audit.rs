@@ -18,9 +18,9 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 const FOOTER_SAMPLE_SIZE: usize = 32;
 /// Footers that are read of an object which the disk already holds.
 const HOLDER_FOOTER_SAMPLE_SIZE: usize = 1;
-/// From this part size, which masters have, shards that are known to be this member's get no footer
+/// From this part size, which masters and frames have, shards that are known to be this member's get no footer
 /// check. A sample would cost a master of 24 parts a sixth of the time of writing it.
-const MIN_TRUSTED_PART_SIZE: u64 = 8 << 20;
+const MIN_TRUSTED_PART_SIZE: u64 = 1 << 20;
 /// One job checks or discards at most this many shards.
 const BATCH_SIZE: usize = 256;
 const MAX_FOOTERS_PER_BATCH: usize = 8;
@@ -45,10 +45,11 @@ impl Disk {
     /// Returns whether the disk has an intact manifest `hash`, and a shard of each of its parts that
     /// passes the audit. The other shards are discarded.
     pub async fn audit_object(&self, upload: UploadRef, hash: ManifestHash) -> DiskResult<bool> {
+        let has_only_own_shards = self.0.uploads.get_directory(upload).has_only_own_shards();
         let first_batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
             let Some(parts) = read_parts(file_system, upload, hash)? else { return Ok(None) };
             disk.watch_object(upload, &parts);
-            Audit::new(upload, parts, HOLDER_FOOTER_SAMPLE_SIZE)
+            Audit { has_only_own_shards, ..Audit::new(upload, parts, HOLDER_FOOTER_SAMPLE_SIZE) }
                 .check_batch(disk, file_system)
                 .map(Some)
         });
