@@ -11,9 +11,7 @@ use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Rebuild, Retry};
-use barrow_types::{
-    Manifest, MemberIndex, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch,
-};
+use barrow_types::{Manifest, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +26,7 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
-/// How long Complete waits for the hints of members that its quorum does not need. It exceeds the
+/// How much longer than for its quorum Complete waits for the hints of other members. It exceeds the
 /// write delay of a saturated disk. Repair makes a member a holder if its hints arrive later.
 const OPTIONAL_HINT_TIMEOUT: Duration = Duration::from_secs(8);
 /// It waits for such a member only if that lacks at most one in this many parts. Expedited hints slow
@@ -111,7 +109,7 @@ impl<'a> HolderSearch<'a> {
     /// Waits up to [`REVIEW_INTERVAL`] for the hints of `candidates`, and briefly for those of other
     /// healthy `respondents` that lack few. Returns whether any were expected, which makes `parts` obsolete.
     async fn wait_for_hints(
-        &self,
+        &mut self,
         parts: &[ResolvedPart],
         respondents: MemberSet,
         candidates: MemberSet,
@@ -120,21 +118,29 @@ impl<'a> HolderSearch<'a> {
         // A hint that is being written counts as missing, because it may wait behind a long queue.
         let count_missing =
             |member| parts.iter().filter(|part| !part.holders.contains(member)).count();
-        let max_optional_count = parts.len().div_ceil(OPTIONAL_HINT_DIVISOR);
-        let is_awaited = |&member: &MemberIndex| match count_missing(member) {
-            0 => false,
-            count => candidates.contains(member) || count <= max_optional_count,
-        };
-        let mut awaited: MemberSet = respondents.iter().filter(is_awaited).collect();
+        let incomplete: MemberSet =
+            respondents.iter().filter(|&member| count_missing(member) > 0).collect();
+        let max_missing_count = parts.len().div_ceil(OPTIONAL_HINT_DIVISOR);
+        let nearly_complete: MemberSet = incomplete
+            .iter()
+            .filter(|&member| count_missing(member) <= max_missing_count)
+            .collect();
+        let (mut required, mut optional) = (incomplete & candidates, incomplete - candidates);
         let mut has_waited = false;
         while started_at.elapsed() < REVIEW_INTERVAL {
+            required = set.expedite_hints(self.upload, required).await;
+            if !required.is_empty() {
+                // The set slows down for these members anyway, so all others catch up at no further cost.
+                self.optional_hint_deadline = Instant::now() + OPTIONAL_HINT_TIMEOUT;
+            } else if Instant::now() < self.optional_hint_deadline {
+                optional = optional & nearly_complete;
+            } else {
+                break;
+            }
             let health = set.get_health();
-            let optional = match Instant::now() < self.optional_hint_deadline {
-                true => respondents - health.slow - health.failed,
-                false => MemberSet::EMPTY,
-            };
-            awaited = set.expedite_hints(self.upload, awaited & (candidates | optional)).await;
-            if awaited.is_empty() {
+            optional =
+                set.expedite_hints(self.upload, optional - health.slow - health.failed).await;
+            if (required | optional).is_empty() {
                 break;
             }
             mark_rare_branch!("Complete waits for hints");
