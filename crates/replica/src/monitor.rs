@@ -32,9 +32,11 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
         let (mut classifier, mut peers) = (Classifier::default(), None::<(WriteEstimate, Instant)>);
         while replica.activity.has_recent_shard(IDLE_TIMEOUT)
             || replica.disk.count_announced_bytes(Duration::MAX) > 0
+            // A slow disk may get only hints. If it seemed healthy, those would displace useful ones.
+            || classifier.is_slow() && replica.hint_offers.lock().count_hints() > 0
         {
             sleep(CHECK_INTERVAL).await;
-            let own = replica.disk.get_report().writes;
+            let own = estimate_client_writes(&replica);
             let recent = peers.filter(|(_, time)| time.elapsed() < PEER_RATE_RETENTION);
             let has_peer_rate =
                 recent.is_some_and(|(median, _)| compute_rate_ratio(own, median) >= MIN_RATE_RATIO);
@@ -43,7 +45,7 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
                 worker.record_success();
             } else if let Some(median) = worker.track_run(read_peer_median(&replica)).await {
                 peers = Some((median, Instant::now()));
-                let own = replica.disk.get_report().writes;
+                let own = estimate_client_writes(&replica);
                 classifier.record_comparison(own, median);
                 publish_state(&replica, classifier.is_slow());
             }
@@ -52,6 +54,14 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
         // An idle disk needs no comparison, so earlier failures no longer matter.
         worker.record_success();
     }
+}
+
+/// Omits the hints from the delay. A disk that takes them on purpose is not behind its peers.
+fn estimate_client_writes(replica: &Replica) -> WriteEstimate {
+    let writes = replica.disk.get_report().writes;
+    let hint_bytes = replica.hint_offers.lock().receiving_bytes;
+    let hint_delay = writes.predict_delay(hint_bytes) - writes.delay;
+    WriteEstimate { delay: writes.delay.saturating_sub(hint_delay), ..writes }
 }
 
 /// Returns the median delay and the median rate of the peers that answer promptly.
