@@ -41,7 +41,21 @@ for it was then 1 s, behind a queue of 4 s. That became the last row.
 **These windows borrow.** In the run with 88%, gateways created 1,062 hints and delivered 182. Each recovered disk gives hints about a
 tenth of its time, so deliveries match new hints only once about 10 disks have some, after 4 minutes.
 
-RESULTS
+## Results
+
+Scaled cases have parts of 128 KiB and a budget of 512 shards. These are single runs on a shared machine.
+
+| Workload | First version | Now | Target |
+|---|---|---|---|
+| `moving_fault.py` | 86%; 10 or 11 holders; Complete 8 s | 86%; 9 to 11 holders; Complete 10 s, before the last changes to Complete | 88%; 11 or 12; 5 s |
+| A disk returns after 40 s, at saturation | 12 holders within 106 s | Between 84 and 111 s; 3 shards rebuilt | 120 s |
+| `bench sweep --mode rolling-restart --seed 3`, beside a disk with high latency | | 88%; 7 masters with 10 holders and 4 with 11; 48 shards rebuilt; 8 nodes in 240 s | 88%; 11 or 12 |
+| `bench sweep --seed 5095` | 47%, and 2 of 261 masters failed. With short CPU time, 14% and 150 | 51%; none failed; Complete's p99 60 s. Earlier builds had 4 and 17 failures, and 217 at a load of 240 on 24 cores | 82%; none; 10 s |
+| Three sets with a dead and a slow disk, and a fourth with a moving fault; 2.6 budgets of hints evicted | | 83% until the last set ends; 2 shards rebuilt; Complete up to 20 s | |
+| A node is absent for 10 minutes at 40% load, and then another | | No master below 10 holders; all at 12 after 423 s | 10; 600 s |
+
+The last row ran in real time, with a budget of 210 shards, so that memory covered under half of each absence, as at the brief's site. The returning disk was the limit
+for hints and rebuilds alike. Spilling hints to other disks would not shorten that, so it was not built.
 
 ## Holders at publication have a limit
 
@@ -89,6 +103,14 @@ At [the dense site](time-at-the-dense-site.md), 83% of hints were evicted, and s
 first. But a queue ended when its last hint was evicted, and the next hint for that dead disk created the newest queue of all. The start of an outage
 now outlives its hints. Retained shards also leave room for the hints of an outage that is under a minute old.
 
+The second run there had a further cause, which we found in the logs of one set with the same rates. A slow disk that got only hints for 10 s counted as
+idle, and so as healthy. Its hints then raised the share of all disks and were evicted last, and Complete could choose it. It now stays slow
+while hints are offered to it. A healthy disk that took hints beside reads was called slow in turn, so the monitor omits hints from its delay.
+
+That set also showed Completes that waited 37 s and published 9 holders. While the ninth disk caught up, the others used their spare time for other uploads.
+All healthy disks now favour the awaited upload meanwhile. In one run each, the masters with 9, 10 and 11 holders went from 9, 2 and 0 to 5, 1 and 5, and the slowest
+Complete to 23 s, at the same 65%. Neither change has run at the dense site.
+
 ## Why masters failed in seed 5095
 
 One disk has errors, one has high latency, and a third is dead and moves every 7 s. The logs of two runs showed:
@@ -105,6 +127,16 @@ and catch-up merges 8 peers in turn while they change. Neither was changed. From
 
 In the test of long absences, a returning disk was uncapped for its first second. It granted a second of that rate, which was all 2,000 hints, and then needed over a minute
 for them. Its rate equalled its peers', so it was not lagging, and ingest stopped. A disk now takes at most 128 hints at once.
+
+## What stands in the way
+
+1. **Short masters under a moving fault** have 9 or 10 holders at publication, by the limit above. Those that span 4 or more faults also need hints for their quorum,
+   which halves the set's rate while it lasts. Deferring the disk's new shards instead of slowing the set would move that backlog to younger uploads, and was not tried.
+2. **Seed 5095** spends its second half with 8 or 9 disks. A disk with high latency should open and catch up in seconds, and a returning disk is reopened only once a second.
+3. **A part without retained shards fails** if the disks that it loses return but their shards are gone. Its 8 committed shards could give the ninth.
+4. Eviction does not check that an upload keeps 9 complete members, and delivery does not prefer the masters with the fewest holders.
+
+The new cluster tests and scheduled simulations passed, but were not run against the code without their fix.
 
 ## Changed tests
 

@@ -49,3 +49,5 @@ not measured. In overload, parts with 8 reachable shards regain the ninth more s
 attempt with spare streams, `part_is_marked_although_its_holders_restart_and_its_quorum_has_a_gap`,
 `first_attempt_with_nine_streams_replaces_a_failed_one_with_a_returned_disk` and `complete_waits_for_the_eighth_shard_of_a_part_while_the_set_has_a_quorum`.
 The cluster test `complete_resumes_after_a_failure_that_leaves_the_set_a_quorum`. Backfill's class has only a unit test of its choice.
+
+[lagging-disks.md](../lagging-disks.md#why-masters-failed-in-seed-5095) has three further causes, and their fixes.
