@@ -8,10 +8,11 @@
 //! | Module | Job |
 //! |---|---|
 //! | `config`, `handshake` | Negotiate a session with rustls |
-//! | `record` | Encrypt or decrypt one record of TLS 1.2 or 1.3 |
+//! | `aead`, `record` | Encrypt or decrypt one record of TLS 1.2 or 1.3 |
 //! | `reader`, `writer` | One direction each, with its alerts and key updates |
 //! | `stream` | `AsyncRead` and `AsyncWrite` |
 
+mod aead;
 mod config;
 mod handshake;
 mod reader;

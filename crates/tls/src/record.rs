@@ -4,8 +4,9 @@
 //! header | explicit nonce (AES-GCM in 1.2) | content | type and padding (1.3) | tag
 //! ```
 
-use ring::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage};
+
+use crate::aead::{AeadKey, Algorithm, NONCE_SIZE, TAG_SIZE};
 
 /// The content type, the version and the length of the rest.
 pub(crate) const HEADER_SIZE: usize = 5;
@@ -18,7 +19,6 @@ pub(crate) const KEY_UPDATE: u8 = 24;
 /// Both versions put this in the header.
 const RECORD_VERSION: [u8; 2] = [3, 3];
 const EXPLICIT_NONCE_SIZE: usize = 8;
-const TAG_SIZE: usize = 16;
 
 /// Returns the size of the record at the start of `bytes`, if its header is complete.
 pub(crate) fn parse_record_size(bytes: &[u8]) -> Option<usize> {
@@ -28,8 +28,8 @@ pub(crate) fn parse_record_size(bytes: &[u8]) -> Option<usize> {
 
 /// The key and sequence number of one direction.
 pub(crate) struct RecordCipher {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    key: AeadKey,
+    iv: [u8; NONCE_SIZE],
     explicit_nonce_size: usize,
     pub is_tls13: bool,
     /// Of the next record.
@@ -39,12 +39,12 @@ pub(crate) struct RecordCipher {
 /// Returns the algorithm, key and IV.
 pub(crate) fn split_secrets(
     secrets: &ConnectionTrafficSecrets,
-) -> Result<(&'static aead::Algorithm, &[u8], &[u8]), Error> {
+) -> Result<(Algorithm, &[u8], &[u8]), Error> {
     use ConnectionTrafficSecrets::{Aes128Gcm, Aes256Gcm, Chacha20Poly1305};
     let (algorithm, key, iv) = match secrets {
-        Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
-        Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
-        Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
+        Aes128Gcm { key, iv } => (Algorithm::Aes128Gcm, key, iv),
+        Aes256Gcm { key, iv } => (Algorithm::Aes256Gcm, key, iv),
+        Chacha20Poly1305 { key, iv } => (Algorithm::Chacha20Poly1305, key, iv),
         _ => return Err(Error::General("the negotiated cipher is not supported".into())),
     };
     Ok((algorithm, key.as_ref(), iv.as_ref()))
@@ -56,9 +56,9 @@ impl RecordCipher {
         is_tls13: bool,
     ) -> Result<Self, Error> {
         let (algorithm, key, iv) = split_secrets(&secrets)?;
-        let has_explicit_nonce = !is_tls13 && algorithm != &aead::CHACHA20_POLY1305;
+        let has_explicit_nonce = !is_tls13 && algorithm != Algorithm::Chacha20Poly1305;
         Ok(Self {
-            key: LessSafeKey::new(UnboundKey::new(algorithm, key).expect("rustls sizes the key")),
+            key: AeadKey::new(algorithm, key),
             iv: iv.try_into().expect("rustls sizes the IV"),
             explicit_nonce_size: if has_explicit_nonce { EXPLICIT_NONCE_SIZE } else { 0 },
             is_tls13,
@@ -93,12 +93,11 @@ impl RecordCipher {
         header[3..].copy_from_slice(&(body_size as u16).to_be_bytes());
 
         let nonce = self.compute_nonce();
-        explicit_nonce.copy_from_slice(&nonce[NONCE_LEN - self.explicit_nonce_size..]);
+        explicit_nonce.copy_from_slice(&nonce[NONCE_SIZE - self.explicit_nonce_size..]);
         let (aad, aad_size) = self.build_aad(header, plaintext_size);
         self.sequence_number += 1;
-        let (nonce, aad) = (Nonce::assume_unique_for_key(nonce), Aad::from(&aad[..aad_size]));
-        let computed_tag = self.key.seal_in_place_separate_tag(nonce, aad, plaintext);
-        tag.copy_from_slice(computed_tag.map_err(|_| Error::EncryptError)?.as_ref());
+        let computed_tag = self.key.encrypt_content(nonce, &aad[..aad_size], plaintext);
+        tag.copy_from_slice(&computed_tag.ok_or(Error::EncryptError)?);
         Ok(HEADER_SIZE + body_size)
     }
 
@@ -122,12 +121,12 @@ impl RecordCipher {
             return Err(InvalidMessage::UnexpectedMessage("outer record type").into());
         }
         let mut nonce = self.compute_nonce();
-        nonce[NONCE_LEN - self.explicit_nonce_size..].copy_from_slice(explicit_nonce);
+        nonce[NONCE_SIZE - self.explicit_nonce_size..].copy_from_slice(explicit_nonce);
         let (aad, aad_size) = self.build_aad(header, plaintext_size);
         self.sequence_number += 1;
-        let (nonce, aad) = (Nonce::assume_unique_for_key(nonce), Aad::from(&aad[..aad_size]));
-        let plaintext = (self.key.open_within(nonce, aad, buffer, ciphertext_offset..))
-            .map_err(|_| Error::DecryptError)?;
+        let plaintext =
+            (self.key.decrypt_content(nonce, &aad[..aad_size], buffer, ciphertext_offset))
+                .ok_or(Error::DecryptError)?;
         if !self.is_tls13 {
             return Ok((outer_type, plaintext));
         }
@@ -136,9 +135,9 @@ impl RecordCipher {
         Ok((plaintext[type_index].into(), &plaintext[..type_index]))
     }
 
-    fn compute_nonce(&self) -> [u8; NONCE_LEN] {
+    fn compute_nonce(&self) -> [u8; NONCE_SIZE] {
         let padded_number = u128::from(self.sequence_number).to_be_bytes();
-        std::array::from_fn(|index| self.iv[index] ^ padded_number[16 - NONCE_LEN + index])
+        std::array::from_fn(|index| self.iv[index] ^ padded_number[16 - NONCE_SIZE + index])
     }
 
     /// Returns the additional authenticated data and its size.
