@@ -46,7 +46,7 @@ fn verify_data_shards(bencher: Bencher) {
 fn verify_cross_checksums(bencher: Bencher) {
     let shards = encode_part(generate_stripe()).map(|segment| segment.concat());
     let blocks = std::array::from_fn(|index| (index < 8).then(|| shards[index].as_slice()));
-    bencher.bench(|| matches_cross_checksums(blocks, 0..DATA_SHARD_COUNT));
+    bencher.bench(|| matches_cross_checksums(blocks, [None; 8], 0..DATA_SHARD_COUNT));
 }
 
 #[divan::bench]

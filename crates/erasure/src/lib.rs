@@ -25,7 +25,9 @@ mod reed_solomon;
 mod verifier;
 
 pub use checksum::{CorruptBlock, PartIdentity};
-pub use cross_checksum::{compute_crc32c, get_verifying_shard, matches_cross_checksums};
+pub use cross_checksum::{
+    compute_block_crcs, compute_crc32c, get_verifying_shard, matches_cross_checksums,
+};
 pub use encoder::{DataCrc, PartEncoder, ShardSegment, ShardSegments};
 pub use fingerprint::Fingerprint;
 pub use layout::{DataExtent, PartLayout};

@@ -151,7 +151,7 @@ fn cross_checksums_of_any_eight_shards_detect_a_flipped_bit() {
             let mut blocks = array::from_fn(|index| is_present(index).then(|| &shards[index][..]));
             let rebuilt = reconstruct_shards(blocks, &lost).unwrap();
             lost.iter().zip(&rebuilt).for_each(|(&index, block)| blocks[index] = Some(block));
-            matches_cross_checksums(blocks, 0..DATA_SHARD_COUNT)
+            matches_cross_checksums(blocks, [None; 8], 0..DATA_SHARD_COUNT)
         };
         assert!(is_confirmed(&shards), "mask {mask:b}");
         for index in (0..SHARD_COUNT).filter(|&index| is_present(index)) {
@@ -168,13 +168,13 @@ fn a_data_block_is_confirmed_by_its_verifying_shard_but_not_by_itself() {
     let other_shards = encode_part(&vec![1; 1001].into());
     for index in 0..DATA_SHARD_COUNT {
         let (mut blocks, verifying_index) = ([None; SHARD_COUNT], get_verifying_shard(index));
-        assert!(!matches_cross_checksums(blocks, index..=index));
+        assert!(!matches_cross_checksums(blocks, [None; 8], index..=index));
         blocks[index] = Some(&shards[index][..]);
-        assert!(!matches_cross_checksums(blocks, index..=index));
+        assert!(!matches_cross_checksums(blocks, [None; 8], index..=index));
         blocks[verifying_index] = Some(&shards[verifying_index]);
-        assert!(matches_cross_checksums(blocks, index..=index));
+        assert!(matches_cross_checksums(blocks, [None; 8], index..=index));
         blocks[index] = Some(&other_shards[index]);
-        assert!(!matches_cross_checksums(blocks, index..=index));
+        assert!(!matches_cross_checksums(blocks, [None; 8], index..=index));
     }
 }
 

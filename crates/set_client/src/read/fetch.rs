@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk::{DiskError, IoClass};
+use barrow_erasure::compute_block_crcs;
 use barrow_protocol::StoreError;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE};
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::plan::FetchPlan;
-use super::window::{Window, WindowShards};
+use super::window::{BlockCrcs, Window, WindowShards};
 use crate::client::SetClient;
 use crate::error::CallError;
 use crate::rebuild::locator::list_present;
@@ -60,7 +61,7 @@ impl SetClient {
         needs_spare: bool,
     ) -> Result<WindowShards, StoreError> {
         let plan = self.create_plan(request, request.window.get_data_members(), needs_spare);
-        match self.execute_plan(request, plan, received).await? {
+        match self.execute_plan(request, plan, received, None).await? {
             Some(shards) => Ok(shards),
             None => self.fetch_stripe_by_stripe(request).await,
         }
@@ -97,7 +98,7 @@ impl SetClient {
         let required = request.window.get_data_members();
         for window in request.window.split_stripes() {
             let request = FetchRequest { window, ..request.clone() };
-            let shards = self.fetch_from_members(&request, required).await?;
+            let shards = self.fetch_from_members(&request, required, None).await?;
             let mut shards = shards.expect("one stripe is not split further");
             request.window.reconstruct_missing(&mut shards);
             required.iter().for_each(|member| blocks[member].extend(shards[member].take()));
@@ -106,13 +107,16 @@ impl SetClient {
     }
 
     /// Reads the shards of `required`, or any 8. Returns `None` as [`Self::execute_plan`] does.
+    ///
+    /// It fills `crcs` as each shard arrives, which is when the shard is in the CPU cache.
     pub(crate) async fn fetch_from_members(
         &self,
         request: &FetchRequest,
         required: MemberSet,
+        crcs: Option<&mut BlockCrcs>,
     ) -> Result<Option<WindowShards>, StoreError> {
         let plan = self.create_plan(request, required, false);
-        self.execute_plan(request, plan, WindowShards::default()).await
+        self.execute_plan(request, plan, WindowShards::default(), crcs).await
     }
 
     fn create_plan(
@@ -146,6 +150,7 @@ impl SetClient {
         request: &FetchRequest,
         mut plan: FetchPlan,
         mut shards: WindowShards,
+        mut crcs: Option<&mut BlockCrcs>,
     ) -> Result<Option<WindowShards>, StoreError> {
         list_present(&shards).iter().for_each(|member| plan.record_success(member));
         let mut retry = Retry::new(&self.environment, "reading shards", request.retry_timeout);
@@ -180,6 +185,10 @@ impl SetClient {
                 biased;
                 Some((member, result, started_at)) = reads.next() => match result {
                     Ok(shard) => {
+                        let shard_index = request.window.part.version.get_shard_index(member);
+                        if let Some(crcs) = crcs.as_mut().and_then(|crcs| crcs.get_mut(shard_index)) {
+                            *crcs = compute_block_crcs(&shard);
+                        }
                         shards[member] = Some(shard);
                         plan.record_success(member);
                         max_latency = max_latency.max(started_at.elapsed());

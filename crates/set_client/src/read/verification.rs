@@ -20,7 +20,7 @@ use bytes::Bytes;
 
 use super::fetch::FetchRequest;
 use super::part_hasher::{PartHasher, find_crc};
-use super::window::{STANDARD_WINDOW_BYTES, Window, WindowShards};
+use super::window::{BlockCrcs, STANDARD_WINDOW_BYTES, Window, WindowShards};
 use crate::client::SetClient;
 use crate::rebuild::diagnosis::create_undecodable_error;
 use crate::rebuild::locator::list_present;
@@ -48,12 +48,14 @@ impl SetClient {
         let mut received = WindowShards::default();
         if !has_own_crc(&window) && uses_cross_checksums.load(Ordering::Relaxed) {
             let required = window.get_cross_check_members();
-            if let Some(mut shards) = self.fetch_from_members(&request, required).await? {
+            let mut crcs = BlockCrcs::default();
+            let fetch = self.fetch_from_members(&request, required, Some(&mut crcs));
+            if let Some(mut shards) = fetch.await? {
                 received = shards.clone();
                 if !(required - list_present(&shards)).is_empty() {
                     window.reconstruct_missing(&mut shards);
                 }
-                if window.matches_cross_checksums(&shards) {
+                if window.matches_cross_checksums(&shards, &crcs) {
                     return Ok(window.extract_data(&shards));
                 }
                 uses_cross_checksums.store(false, Ordering::Relaxed);
@@ -87,7 +89,8 @@ impl SetClient {
         }
         window.reconstruct_missing(&mut shards);
         let is_correct = if has_spare
-            && (shard_count >= MIN_AGREEING_SHARD_COUNT || window.matches_cross_checksums(&shards))
+            && (shard_count >= MIN_AGREEING_SHARD_COUNT
+                || window.matches_cross_checksums(&shards, &BlockCrcs::default()))
         {
             true
         } else if window.is_whole_part() {

@@ -27,6 +27,9 @@ const _: () = assert!(
 /// The verified blocks of one window, by member.
 pub type WindowShards = [Option<Bytes>; SET_SIZE];
 
+/// The CRC-32C of each block of a window, by data shard. It is empty where they are not yet computed.
+pub type BlockCrcs = [Vec<u32>; READ_QUORUM];
+
 #[derive(Clone, Debug)]
 pub struct Window {
     pub upload: UploadRef,
@@ -140,14 +143,15 @@ impl Window {
     }
 
     /// Returns whether the cross-checksums in `shards` confirm every byte of the window.
-    pub(crate) fn matches_cross_checksums(&self, shards: &WindowShards) -> bool {
+    pub(crate) fn matches_cross_checksums(&self, shards: &WindowShards, crcs: &BlockCrcs) -> bool {
         self.split_stripes().enumerate().all(|(position, stripe)| {
             let blocks = array::from_fn(|index| {
                 let shard = shards[self.part.version.get_member(index)].as_ref()?;
                 Some(&shard[position * STORED_BLOCK_SIZE..][..stripe.get_shard_length()])
             });
             let extents = self.get_layout().get_data_extents(stripe.range);
-            matches_cross_checksums(blocks, extents.map(|extent| extent.shard_index))
+            let known_crcs = crcs.each_ref().map(|crcs| crcs.get(position).copied());
+            matches_cross_checksums(blocks, known_crcs, extents.map(|extent| extent.shard_index))
         })
     }
 
