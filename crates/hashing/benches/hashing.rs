@@ -24,12 +24,12 @@ fn hash_bodies(bencher: Bencher, body_count: usize, options: HashOptions) {
     });
 }
 
-#[divan::bench(args = [1, 4, 8, 16], sample_count = 20)]
+#[divan::bench(args = [1, 2, 4, 8, 16], sample_count = 20)]
 fn hash_md5(bencher: Bencher, body_count: usize) {
     hash_bodies(bencher, body_count, HashOptions::default());
 }
 
-#[divan::bench(args = [1, 4, 8, 16], sample_count = 20)]
+#[divan::bench(args = [1, 2, 4, 8, 16], sample_count = 20)]
 fn hash_md5_and_sha256(bencher: Bencher, body_count: usize) {
     hash_bodies(bencher, body_count, HashOptions { sha256: true, checksum: None });
 }

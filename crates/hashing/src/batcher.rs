@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::Crc64;
 use crate::kernel::{HashState, Kernel};
-use crate::lanes::{Lane, MAX_QUEUED_RUNS, hash_lanes, select_kernel};
+use crate::lanes::{Lane, MAX_QUEUED_RUNS, count_usable_lanes, hash_lanes};
 
 /// Bytes per body in one batch. It bounds how long a batch occupies its thread, to about 1 ms.
 const BATCH_BYTES: usize = 256 << 10;
@@ -93,15 +93,11 @@ impl Batcher {
     }
 
     fn is_batch_due(&self, queues: &Slab<Queue>, key: usize) -> bool {
-        let lane_count = self.count_usable_lanes(queues.len());
+        let lane_count = count_usable_lanes(self.kernel, queues.len());
         let free_bytes = MAX_QUEUED_BYTES.saturating_sub(queues[key].get_cost());
         let filled_count = queues.iter().filter(|(_, queue)| queue.can_fill_lane()).count();
         queues[key].get_cost() >= BATCH_BYTES
             && filled_count * MAX_QUEUED_BYTES >= lane_count * free_bytes
-    }
-
-    fn count_usable_lanes(&self, body_count: usize) -> usize {
-        select_kernel(self.kernel, body_count).map_or(1, |kernel| kernel.lane_count)
     }
 
     /// Claims the queue `key` and the longest others, unless it has reached `goal`.
@@ -122,7 +118,7 @@ impl Batcher {
             .filter(|(_, queue)| queue.state.is_some() && queue.byte_count > 0)
             .collect();
         ready.sort_unstable_by_key(|(other, queue)| (*other != key, Reverse(queue.byte_count)));
-        ready.truncate(self.count_usable_lanes(ready.len()));
+        ready.truncate(count_usable_lanes(self.kernel, ready.len()));
         let byte_count = ready[0].1.byte_count.min(BATCH_BYTES);
         Progress::Claimed(
             ready

@@ -11,14 +11,22 @@ use crate::kernel::{BLOCK_SIZE, HashState, Kernel, LaneStates};
 
 /// Runs of one body that may wait to be hashed. A short run may retain a larger receive buffer.
 pub(crate) const MAX_QUEUED_RUNS: usize = 512;
-/// A SIMD kernel costs the same however few lanes are in use, and about as much as this many
-/// messages hashed one by one.
-const BREAK_EVEN_LANE_COUNT: usize = 2;
+/// The messages that general-purpose registers hash at once. A SIMD kernel costs the same however
+/// few lanes are in use, so it is faster only for more.
+const SCALAR_LANE_COUNT: usize = 2;
 
 pub(crate) struct Lane {
     pub state: HashState,
     /// The input that is not hashed yet. Each run is one or more whole blocks.
     pub runs: VecDeque<Bytes>,
+}
+
+impl Lane {
+    /// Removes `length` bytes of the first run.
+    fn consume_bytes(&mut self, length: usize) {
+        self.runs[0].advance(length);
+        self.runs.pop_front_if(|run| run.is_empty());
+    }
 }
 
 /// Cuts the chunks of a message into runs. It copies only the blocks that span chunks.
@@ -51,9 +59,15 @@ impl BlockSplitter {
     }
 }
 
-/// Returns `kernel` if it is faster than hashing `lane_count` messages one by one.
-pub(crate) fn select_kernel(kernel: Option<Kernel>, lane_count: usize) -> Option<Kernel> {
-    kernel.filter(|_| lane_count > BREAK_EVEN_LANE_COUNT)
+/// Returns `kernel` if it is the fastest way to hash `message_count` messages.
+fn select_kernel(kernel: Option<Kernel>, message_count: usize) -> Option<Kernel> {
+    kernel.filter(|_| message_count > SCALAR_LANE_COUNT)
+}
+
+/// Returns the size of a full batch when there are `message_count` messages.
+pub(crate) fn count_usable_lanes(kernel: Option<Kernel>, message_count: usize) -> usize {
+    let scalar_count = message_count.min(SCALAR_LANE_COUNT);
+    select_kernel(kernel, message_count).map_or(scalar_count, |kernel| kernel.lane_count)
 }
 
 /// Hashes all runs of `lanes`.
@@ -62,6 +76,14 @@ pub(crate) fn hash_lanes<'a>(kernel: Option<Kernel>, lanes: impl Iterator<Item =
     while let Some(kernel) = select_kernel(kernel, active.len()) {
         let lane_count = kernel.lane_count.min(active.len());
         compress_shortest_run(kernel, &mut active[..lane_count]);
+        active.retain(|lane| !lane.runs.is_empty());
+    }
+    while let [first, second, ..] = &mut active[..] {
+        let length = first.runs[0].len().min(second.runs[0].len());
+        let inputs = [&first.runs[0], &second.runs[0]].map(|run| run[..length].as_chunks().0);
+        HashState::compress_pair([&mut first.state, &mut second.state], inputs);
+        first.consume_bytes(length);
+        second.consume_bytes(length);
         active.retain(|lane| !lane.runs.is_empty());
     }
     for lane in active {
@@ -81,7 +103,6 @@ fn compress_shortest_run(kernel: Kernel, lanes: &mut [&mut Lane]) {
     (kernel.compress)(&mut states, &inputs);
     for (index, lane) in lanes.iter_mut().enumerate() {
         states.store_lane(index, &mut lane.state);
-        lane.runs[0].advance(length);
-        lane.runs.pop_front_if(|run| run.is_empty());
+        lane.consume_bytes(length);
     }
 }

@@ -40,6 +40,20 @@ impl HashState {
         }
     }
 
+    /// Like [`Self::compress_blocks`] for two messages, whose inputs have the same length.
+    pub fn compress_pair([first, second]: [&mut Self; 2], inputs: [&[Block]; 2]) {
+        let (Some(first_md5), Some(second_md5)) = (&mut first.md5, &mut second.md5) else {
+            first.compress_blocks(inputs[0]);
+            return second.compress_blocks(inputs[1]);
+        };
+        scalar::compress_md5_pair([first_md5, second_md5], inputs);
+        for (state, blocks) in [first, second].into_iter().zip(inputs) {
+            if let Some(sha256) = &mut state.sha256 {
+                compress256(sha256, blocks);
+            }
+        }
+    }
+
     /// Pads `tail`, the bytes after the last whole block of a message of `length` bytes.
     pub fn finish(self, tail: &[u8], length: u64) -> (Option<Md5Digest>, Option<Sha256Digest>) {
         let bit_length = length * 8;

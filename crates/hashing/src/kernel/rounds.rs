@@ -36,6 +36,32 @@ pub(super) trait Words: Copy {
     }
 }
 
+/// Twice the lanes of `W`. A step of MD5 waits for the previous one, so the second half costs little.
+#[derive(Clone, Copy)]
+pub(super) struct Pair<W>(pub W, pub W);
+
+/// Defines methods that apply to both halves. Parameters after `;` are not pairs.
+macro_rules! define_pair_methods {
+    ($($name:ident($($vector:ident)? $(; $count:ident)?)),*) => {$(
+        #[inline(always)]
+        fn $name(self $(, $vector: Self)? $(, $count: u32)?) -> Self {
+            Self(self.0.$name($($vector.0)? $($count)?), self.1.$name($($vector.1)? $($count)?))
+        }
+    )*};
+}
+
+impl<W: Words> Words for Pair<W> {
+    #[inline(always)]
+    fn splat(value: u32) -> Self {
+        Self(W::splat(value), W::splat(value))
+    }
+
+    define_pair_methods! {
+        add(other), and(other), or(other), xor(other),
+        shift_right(; count), rotate_right(; count), make_opaque()
+    }
+}
+
 /// Compresses one block, given as little-endian words, into `md5`, `sha256` or both.
 ///
 /// MD5 is one chain of dependent instructions and leaves most execution units idle. Alternating

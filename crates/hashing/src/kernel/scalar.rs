@@ -1,14 +1,31 @@
-//! The MD5 kernel for a single message.
+//! The MD5 kernels for general-purpose registers.
+
+use std::array;
 
 use super::Block;
-use super::rounds::{Words, compress_block};
+use super::rounds::{Pair, Words, compress_block};
 
 pub(super) fn compress_md5(md5: &mut [u32; 4], blocks: &[Block]) {
     for block in blocks {
-        let words = block.as_chunks().0;
-        let words = std::array::from_fn(|index| u32::from_le_bytes(words[index]));
-        compress_block::<u32, true, false>(md5, &mut [0; 8], &words);
+        compress_block::<u32, true, false>(md5, &mut [0; 8], &load_words(block));
     }
+}
+
+/// Compresses two messages, whose inputs have the same length.
+pub(super) fn compress_md5_pair([first, second]: [&mut [u32; 4]; 2], inputs: [&[Block]; 2]) {
+    let mut md5 = array::from_fn(|index| Pair(first[index], second[index]));
+    for (first_block, second_block) in inputs[0].iter().zip(inputs[1]) {
+        let blocks = (load_words(first_block), load_words(second_block));
+        let words = array::from_fn(|index| Pair(blocks.0[index], blocks.1[index]));
+        compress_block::<_, true, false>(&mut md5, &mut [Pair(0, 0); 8], &words);
+    }
+    (*first, *second) = (md5.map(|pair| pair.0), md5.map(|pair| pair.1));
+}
+
+#[inline(always)]
+fn load_words(block: &Block) -> [u32; 16] {
+    let words = block.as_chunks().0;
+    array::from_fn(|index| u32::from_le_bytes(words[index]))
 }
 
 impl Words for u32 {

@@ -11,7 +11,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 use seq_macro::seq;
 
-use super::rounds::{Words, compress_block};
+use super::rounds::{Pair, Words, compress_block};
 use super::{Block, Kernel, LaneInputs, LaneStates};
 
 /// The hardware prefetcher alone does not keep 16 streams supplied from memory.
@@ -63,7 +63,7 @@ fn compress_low_lanes(states: &mut LaneStates, inputs: &LaneInputs) {
 #[inline(never)]
 #[target_feature(enable = "avx2")]
 fn compress_md5_pair(states: &mut LaneStates, inputs: &LaneInputs) {
-    compress_lanes::<Avx2Pair, true, false>(states, inputs);
+    compress_lanes::<Pair<Avx2>, true, false>(states, inputs);
 }
 
 trait Vector: Words {
@@ -229,33 +229,7 @@ impl Avx2 {
     }
 }
 
-/// Two vectors. A step of MD5 waits for the previous one, so a second vector costs much less.
-#[derive(Clone, Copy)]
-struct Avx2Pair(Avx2, Avx2);
-
-/// Defines methods that apply to both vectors. Parameters after `;` are not vectors.
-macro_rules! define_pair_methods {
-    ($($name:ident($($vector:ident)? $(; $count:ident)?)),*) => {$(
-        #[inline(always)]
-        fn $name(self $(, $vector: Self)? $(, $count: u32)?) -> Self {
-            Self(self.0.$name($($vector.0)? $($count)?), self.1.$name($($vector.1)? $($count)?))
-        }
-    )*};
-}
-
-impl Words for Avx2Pair {
-    #[inline(always)]
-    fn splat(value: u32) -> Self {
-        Self(Avx2::splat(value), Avx2::splat(value))
-    }
-
-    define_pair_methods! {
-        add(other), and(other), or(other), xor(other),
-        shift_right(; count), rotate_right(; count), make_opaque()
-    }
-}
-
-impl Vector for Avx2Pair {
+impl Vector for Pair<Avx2> {
     #[inline(always)]
     fn load_lanes(words: &[u32; 16]) -> Self {
         let [low, high]: [__m256i; 2] = cast(*words);
