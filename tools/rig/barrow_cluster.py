@@ -4,9 +4,14 @@ import collections
 import contextlib
 import http.client
 import json
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
 from typing import Any
 
-from processes import run_command, wait_for_exit, wait_until
+from processes import run_command, start_process, wait_for_exit, wait_until
 from profiles import NODE_COUNT
 from server_cluster import Cluster, Launcher
 
@@ -58,6 +63,25 @@ class BarrowCluster(Cluster):
             manifest["secret_key"],
             self.directory / "tls" / "ca.crt" if variant.uses_tls else None,
         )
+        self.launcher, self.nodes = launcher, manifest["nodes"]
+
+    def select_only_gateway(self, cpus: str) -> None:
+        """Restart the first node with one worker thread on each of `cpus`, as the only endpoint."""
+        host, _, port = self.addresses[0].rpartition(":")
+
+        def is_listening() -> bool:
+            with socket.socket() as probe:
+                return probe.connect_ex((host, int(port))) == 0
+
+        os.kill(self.pids[0], signal.SIGTERM)
+        wait_until(lambda: not Path(f"/proc/{self.pids[0]}").exists(), "the node's exit", [])
+        command = [word for word in self.nodes[0]["command"] if "--worker-threads" not in word]
+        output = {"stdout": self.launcher.log_file, "stderr": self.launcher.log_file}
+        process = start_process(self.launcher.stack, cpus, command, **output)
+        wait_until(is_listening, "the gateway's port", [process])
+        status = [self.binary, "admin", "status", "--config", self.directory / "cluster.toml"]
+        wait_until(lambda: subprocess.call(status, stdout=subprocess.DEVNULL) == 0, "health", [])
+        self.addresses, self.pids[0] = self.addresses[:1], process.pid
 
     def run_admin(self, *arguments: str, check: bool = True) -> str:
         config_path = self.directory / "cluster.toml"
