@@ -1,10 +1,10 @@
-//! Hashing throughput of one core, by the number of concurrent bodies.
+//! Hashing throughput, by the number of concurrent bodies.
 
 use barrow_hashing::{BodyHasher, HashOptions, Sha256Sequence};
 use bytes::Bytes;
 use divan::Bencher;
 use divan::counter::BytesCount;
-use futures::executor::block_on;
+use tokio::runtime::Builder;
 
 const CHUNK_SIZE: usize = 64 << 10;
 const CHUNK_COUNT: usize = 128;
@@ -14,13 +14,14 @@ fn main() {
 }
 
 fn hash_bodies(bencher: Bencher, body_count: usize, options: HashOptions) {
+    let runtime = Builder::new_current_thread().build().unwrap();
     let chunk = Bytes::from(vec![1; CHUNK_SIZE]);
     bencher.counter(BytesCount::new(body_count * CHUNK_COUNT * CHUNK_SIZE)).bench(|| {
         let mut hashers: Vec<_> = (0..body_count).map(|_| BodyHasher::new(options)).collect();
         for _ in 0..CHUNK_COUNT {
-            hashers.iter_mut().for_each(|hasher| block_on(hasher.update(chunk.clone())));
+            hashers.iter_mut().for_each(|hasher| runtime.block_on(hasher.update(chunk.clone())));
         }
-        hashers.into_iter().map(|hasher| block_on(hasher.finish())).collect::<Vec<_>>()
+        hashers.into_iter().map(|hasher| runtime.block_on(hasher.finish())).collect::<Vec<_>>()
     });
 }
 

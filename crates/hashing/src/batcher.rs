@@ -3,7 +3,10 @@
 //! A body queues its blocks instead of hashing them. When enough bodies have blocks, or the body
 //! ends, its task claims the longest queues of the others too, and hashes all of them in one batch.
 //! The longer its own queue, the fewer lanes it requires, so no body ever waits for another's
-//! bytes. There is no hashing thread and no timer.
+//! bytes. There is no timer.
+//!
+//! A batch of one or two bodies takes as long as all the other work on their bytes. It therefore runs
+//! on a blocking thread, while the bodies' tasks receive and encode the next bytes.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -16,7 +19,7 @@ use tokio::sync::Notify;
 
 use crate::Crc64;
 use crate::kernel::{HashState, Kernel};
-use crate::lanes::{Lane, MAX_QUEUED_RUNS, count_usable_lanes, hash_lanes};
+use crate::lanes::{Lane, MAX_QUEUED_RUNS, SCALAR_LANE_COUNT, count_usable_lanes, hash_lanes};
 
 /// Bytes per body in one batch. It bounds how long a batch occupies its thread, to about 1 ms.
 const BATCH_BYTES: usize = 256 << 10;
@@ -48,17 +51,25 @@ struct Queue {
 type Batch = Vec<(usize, Crc64, Lane)>;
 
 /// One body's handle to its queue.
-pub(crate) struct BlockQueue<'a> {
-    batcher: &'a Batcher,
-    key: usize,
+pub(crate) struct BlockQueue {
+    /// Is shared with the blocking thread that hashes for this body, if there is one.
+    entry: Arc<QueueEntry>,
     /// The cost of the runs pushed since the other queues were last inspected.
     unchecked_cost: usize,
     released: Arc<Notify>,
 }
 
-/// What a body's task hashes for.
-#[derive(Clone, Copy)]
+/// Dropping it removes the queue.
+struct QueueEntry {
+    batcher: &'static Batcher,
+    key: usize,
+}
+
+/// What a thread hashes for.
+#[derive(Clone, Copy, PartialEq)]
 enum Goal {
+    /// Like `NoBatchDue`, but leaves a scalar batch to another thread unless the queue is full.
+    NoSimdBatchDue,
     NoBatchDue,
     Drained,
 }
@@ -67,6 +78,7 @@ enum Progress {
     Done,
     Claimed(Batch),
     ClaimedByOther,
+    ScalarBatchDue,
 }
 
 impl Batcher {
@@ -74,7 +86,7 @@ impl Batcher {
         Self { kernel, queues: Mutex::default() }
     }
 
-    pub fn create_queue(&self, state: HashState) -> BlockQueue<'_> {
+    pub fn create_queue(&'static self, state: HashState) -> BlockQueue {
         let released = Arc::new(Notify::new());
         let queue = Queue {
             state: Some(state),
@@ -84,12 +96,8 @@ impl Batcher {
             is_abandoned: false,
             released: released.clone(),
         };
-        BlockQueue {
-            batcher: self,
-            key: self.queues.lock().insert(queue),
-            unchecked_cost: 0,
-            released,
-        }
+        let entry = QueueEntry { batcher: self, key: self.queues.lock().insert(queue) };
+        BlockQueue { entry: Arc::new(entry), unchecked_cost: 0, released }
     }
 
     fn is_batch_due(&self, queues: &Slab<Queue>, key: usize) -> bool {
@@ -104,7 +112,7 @@ impl Batcher {
     fn claim_lanes(&self, key: usize, goal: Goal) -> Progress {
         let mut queues = self.queues.lock();
         let is_done = match goal {
-            Goal::NoBatchDue => !self.is_batch_due(&queues, key),
+            Goal::NoSimdBatchDue | Goal::NoBatchDue => !self.is_batch_due(&queues, key),
             Goal::Drained => queues[key].is_drained(),
         };
         if is_done {
@@ -119,6 +127,12 @@ impl Batcher {
             .collect();
         ready.sort_unstable_by_key(|(other, queue)| (*other != key, Reverse(queue.byte_count)));
         ready.truncate(count_usable_lanes(self.kernel, ready.len()));
+        if goal == Goal::NoSimdBatchDue
+            && ready.len() <= SCALAR_LANE_COUNT
+            && ready[0].1.get_cost() < MAX_QUEUED_BYTES
+        {
+            return Progress::ScalarBatchDue;
+        }
         let byte_count = ready[0].1.byte_count.min(BATCH_BYTES);
         Progress::Claimed(
             ready
@@ -173,10 +187,10 @@ impl Queue {
     }
 }
 
-impl BlockQueue<'_> {
+impl BlockQueue {
     /// Appends `run`, which is one or more whole blocks.
     pub fn push_run(&mut self, run: Bytes) {
-        let queue = &mut self.batcher.queues.lock()[self.key];
+        let queue = &mut self.entry.batcher.queues.lock()[self.entry.key];
         self.unchecked_cost += run.len().max(MIN_RUN_COST);
         queue.byte_count += run.len();
         queue.runs.push_back(run);
@@ -186,30 +200,46 @@ impl BlockQueue<'_> {
     pub async fn enforce_limit(&mut self) {
         if self.unchecked_cost >= BATCH_BYTES {
             self.unchecked_cost = 0;
-            self.hash_until(Goal::NoBatchDue).await;
+            self.hash_until(Goal::NoSimdBatchDue).await;
         }
     }
 
     /// Hashes all queued blocks.
     pub async fn finish(mut self) -> (HashState, Crc64) {
         self.hash_until(Goal::Drained).await;
-        let queue = &self.batcher.queues.lock()[self.key];
+        let queue = &self.entry.batcher.queues.lock()[self.entry.key];
         (queue.state.expect("an empty queue is never claimed"), queue.crc)
     }
 
     /// A batch contains no await point, so cancellation never leaves a queue claimed.
     async fn hash_until(&mut self, goal: Goal) {
+        let QueueEntry { batcher, key } = *self.entry;
         loop {
-            match self.batcher.claim_lanes(self.key, goal) {
+            match batcher.claim_lanes(key, goal) {
                 Progress::Done => return,
                 Progress::ClaimedByOther => self.released.notified().await,
-                Progress::Claimed(batch) => self.batcher.run_batch(batch),
+                Progress::Claimed(batch) => batcher.run_batch(batch),
+                Progress::ScalarBatchDue => return self.start_background_batches(),
             }
         }
     }
+
+    /// The thread claims its batches itself, so the body does not depend on when it starts.
+    fn start_background_batches(&self) {
+        if Arc::strong_count(&self.entry) > 1 {
+            return;
+        }
+        let entry = self.entry.clone();
+        tokio::task::spawn_blocking(move || {
+            let QueueEntry { batcher, key } = *Arc::as_ref(&entry);
+            while let Progress::Claimed(batch) = batcher.claim_lanes(key, Goal::NoBatchDue) {
+                batcher.run_batch(batch);
+            }
+        });
+    }
 }
 
-impl Drop for BlockQueue<'_> {
+impl Drop for QueueEntry {
     fn drop(&mut self) {
         let mut queues = self.batcher.queues.lock();
         if queues[self.key].state.is_some() {
@@ -225,12 +255,40 @@ mod tests {
     use super::*;
     use crate::kernel::{BLOCK_SIZE, list_kernels};
 
+    fn create_batcher(kernel: Option<Kernel>) -> &'static Batcher {
+        Box::leak(Box::new(Batcher::new(kernel)))
+    }
+
+    #[test]
+    fn a_lone_body_is_hashed_by_another_thread_but_never_waits_for_one() {
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build();
+        runtime.unwrap().block_on(async {
+            let batcher = create_batcher(list_kernels().first().copied());
+            let mut queue = batcher.create_queue(HashState::MD5);
+            let count_queued_bytes = || batcher.queues.lock()[0].byte_count;
+            let (release, released) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || released.recv());
+
+            for pushed_count in 1..2 * MAX_QUEUED_BYTES / BATCH_BYTES {
+                queue.push_run(vec![1; BATCH_BYTES].into());
+                queue.enforce_limit().await;
+                let expected = (pushed_count * BATCH_BYTES).min(MAX_QUEUED_BYTES - BATCH_BYTES);
+                assert_eq!(count_queued_bytes(), expected);
+            }
+            drop(release);
+            // The only blocking thread runs its jobs in order.
+            tokio::task::spawn_blocking(|| ()).await.unwrap();
+            assert_eq!(count_queued_bytes(), 0);
+        });
+    }
+
     #[tokio::test]
     async fn a_queue_dropped_during_a_batch_does_not_affect_its_successor() {
-        let batcher = Batcher::new(list_kernels().first().copied());
+        let batcher = create_batcher(list_kernels().first().copied());
         let mut abandoned = batcher.create_queue(HashState::MD5);
         abandoned.push_run(vec![1; BLOCK_SIZE].into());
-        let Progress::Claimed(batch) = batcher.claim_lanes(abandoned.key, Goal::Drained) else {
+        let Progress::Claimed(batch) = batcher.claim_lanes(abandoned.entry.key, Goal::Drained)
+        else {
             panic!("the queue was not claimed");
         };
         drop(abandoned);
@@ -243,17 +301,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_queue_stays_bounded_while_other_bodies_are_idle() {
-        let batcher = Batcher::new(list_kernels().first().copied());
+        let batcher = create_batcher(list_kernels().first().copied());
         let mut queues: Vec<_> = (0..20).map(|_| batcher.create_queue(HashState::MD5)).collect();
         queues[0].push_run(vec![1; 2 * MAX_QUEUED_BYTES].into());
         queues[0].enforce_limit().await;
-        assert!(batcher.queues.lock()[queues[0].key].byte_count < MAX_QUEUED_BYTES);
+        assert!(batcher.queues.lock()[queues[0].entry.key].byte_count < MAX_QUEUED_BYTES);
     }
 
     #[tokio::test]
     async fn a_short_queue_is_hashed_only_in_a_full_batch() {
         for kernel in list_kernels() {
-            let batcher = Batcher::new(Some(kernel));
+            let batcher = create_batcher(Some(kernel));
             let mut queues: Vec<_> =
                 (0..kernel.lane_count).map(|_| batcher.create_queue(HashState::MD5)).collect();
             for (queue, pushed_count) in queues.iter_mut().zip(1..) {

@@ -36,7 +36,7 @@ pub struct BodyDigests {
 /// Hashes one body. All hashers of the process share SIMD lanes for MD5 and SHA-256.
 pub struct BodyHasher {
     options: HashOptions,
-    blocks: BlockQueue<'static>,
+    blocks: BlockQueue,
     splitter: BlockSplitter,
     /// `None` also for the checksums that `blocks` and `crc64` provide.
     checksum: Option<ChecksumHasher>,
@@ -66,7 +66,7 @@ impl BodyHasher {
     }
 
     /// Appends `chunk` to the body. The chunk is recorded when the future is first polled.
-    /// The hasher retains about the last 8 MiB of chunks at most.
+    /// The hasher retains about the last 8 MiB of chunks at most. It needs a Tokio runtime.
     pub async fn update(&mut self, chunk: Bytes) {
         self.crc64 = self.crc64.append_bytes(&chunk);
         if let Some(checksum) = &mut self.checksum {

@@ -13,7 +13,7 @@ use crate::kernel::{BLOCK_SIZE, HashState, Kernel, LaneStates};
 pub(crate) const MAX_QUEUED_RUNS: usize = 512;
 /// The messages that general-purpose registers hash at once. A SIMD kernel costs the same however
 /// few lanes are in use, so it is faster only for more.
-const SCALAR_LANE_COUNT: usize = 2;
+pub(crate) const SCALAR_LANE_COUNT: usize = 2;
 
 pub(crate) struct Lane {
     pub state: HashState,
