@@ -48,18 +48,11 @@ impl FileBytes {
         Ok(Self::Copied(buffer.freeze()))
     }
 
-    pub fn get_length(&self) -> usize {
-        match self {
-            Self::Copied(bytes) => bytes.len(),
-            Self::Piped(pages) => pages.len(),
-        }
-    }
-
     /// Returns the bytes in user memory. It never blocks.
     pub fn into_bytes(self) -> io::Result<Bytes> {
         match self {
             Self::Copied(bytes) => Ok(bytes),
-            Self::Piped(mut pages) => pages.take_bytes(usize::MAX),
+            Self::Piped(pages) => pages.into_bytes(),
         }
     }
 }
@@ -112,16 +105,12 @@ impl PipedPages {
         Ok(())
     }
 
-    /// Removes the first bytes, at most `max_length`, and returns a copy. It never blocks.
-    pub fn take_bytes(&mut self, max_length: usize) -> io::Result<Bytes> {
-        let mut buffer = AlignedBuffer::allocate(self.len().min(max_length));
-        let mut unfilled = &mut buffer[..];
-        while !unfilled.is_empty() {
-            let (pipe, length) = &mut self.pipes[0];
-            let (piece, rest) = unfilled.split_at_mut(unfilled.len().min(*length));
-            pipe.read_exact(piece)?;
-            (*length, unfilled) = (*length - piece.len(), rest);
-            self.pipes.pop_front_if(|(_, length)| *length == 0);
+    fn into_bytes(self) -> io::Result<Bytes> {
+        let mut buffer = AlignedBuffer::allocate(self.len());
+        let mut offset = 0;
+        for (mut pipe, length) in self.pipes {
+            pipe.read_exact(&mut buffer[offset..][..length])?;
+            offset += length;
         }
         Ok(buffer.freeze())
     }

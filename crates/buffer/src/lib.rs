@@ -28,20 +28,6 @@ pub const MAX_IDLE_BYTES: usize = 128 << 20;
 
 static POOL: Pool = Pool::new(MAX_IDLE_BYTES);
 
-/// Starts to load `bytes` into the CPU cache, and does not wait for them.
-pub fn prefetch_bytes(bytes: &[u8]) {
-    const CACHE_LINE_SIZE: usize = 64;
-    for _line in bytes.chunks(CACHE_LINE_SIZE) {
-        #[cfg(target_arch = "x86_64")]
-        #[allow(unsafe_code)]
-        // SAFETY: a prefetch accepts any address.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T1>(_line.as_ptr().cast());
-        }
-    }
-}
-
 /// A mutable byte slice whose address is a multiple of [`ALIGNMENT`].
 pub struct AlignedBuffer {
     /// `None` only during `drop`.

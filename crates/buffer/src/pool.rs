@@ -1,10 +1,11 @@
-//! Free lists of slots, one per capacity.
+//! Free lists of slots, one per power-of-two capacity.
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 
-use crate::slab::{Slot, allocate_slab, count_slots, select_capacity};
+use crate::ALIGNMENT;
+use crate::slab::{Slot, allocate_slab, count_slots};
 
 pub(crate) struct Pool {
     max_idle_bytes: usize,
@@ -33,7 +34,7 @@ impl Pool {
 
     /// Returns a slot of at least `length` bytes.
     pub(crate) fn acquire_slot(&self, length: usize) -> Slot {
-        let capacity = select_capacity(length);
+        let capacity = length.max(ALIGNMENT).next_power_of_two();
         let FreeLists { by_capacity, idle_bytes } = &mut *self.free_lists.lock();
         let list = by_capacity.entry(capacity).or_default();
         let mut slots = if let Some((_, slots)) = list.partial_slabs.pop_first() {
@@ -89,7 +90,6 @@ impl FreeLists {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ALIGNMENT;
 
     #[test]
     fn a_released_slot_is_reused_without_zeroing() {

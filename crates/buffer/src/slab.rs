@@ -23,24 +23,14 @@ pub(crate) struct Slot {
     capacity: usize,
 }
 
-/// Returns the capacity of the slots for buffers of `length` bytes. Where a slab is one huge page,
-/// that is the smallest of its equal divisions. Otherwise it is a power of two.
-pub(crate) fn select_capacity(length: usize) -> usize {
-    let length = length.max(1).next_multiple_of(ALIGNMENT);
-    match HUGE_PAGE_SIZE / length {
-        slot_count @ 1..=MAX_SLOT_COUNT => HUGE_PAGE_SIZE / slot_count / ALIGNMENT * ALIGNMENT,
-        _ => length.next_power_of_two(),
-    }
-}
-
 /// Returns the number of slots in a slab of slots of `capacity` bytes.
 pub(crate) fn count_slots(capacity: usize) -> usize {
     (HUGE_PAGE_SIZE / capacity).clamp(1, MAX_SLOT_COUNT)
 }
 
-/// Maps a slab and returns its slots. `capacity` is from [`select_capacity`].
+/// Maps a slab and returns its slots. `capacity` is a power of two of at least [`ALIGNMENT`].
 pub(crate) fn allocate_slab(capacity: usize) -> Vec<Slot> {
-    let size = (capacity * count_slots(capacity)).next_power_of_two();
+    let size = capacity * count_slots(capacity);
     let alignment = if size >= HUGE_PAGE_SIZE { HUGE_PAGE_SIZE } else { ALIGNMENT };
     let mapping = MmapMut::map_anon(size + alignment - ALIGNMENT)
         .unwrap_or_else(|error| panic!("cannot allocate {size} bytes: {error}"));
@@ -50,7 +40,7 @@ pub(crate) fn allocate_slab(capacity: usize) -> Vec<Slot> {
         // A kernel without transparent huge pages refuses this, and uses small pages.
         let _ = slab.advise_range(Advice::HugePage, start, size);
     }
-    let offsets = (start..).step_by(capacity).take(count_slots(capacity));
+    let offsets = (start..start + size).step_by(capacity);
     offsets.map(|offset| Slot { slab: slab.clone(), offset, capacity }).collect()
 }
 
@@ -82,18 +72,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn seven_buffers_just_above_an_eighth_of_a_huge_page_share_one() {
-        let slots = allocate_slab(select_capacity(HUGE_PAGE_SIZE / 8 + 1));
-        assert_eq!(slots.len(), 7);
-        assert!(slots[0].as_ptr().addr().is_multiple_of(HUGE_PAGE_SIZE));
-    }
-
-    #[test]
     fn slots_are_disjoint_and_inside_their_slab() {
-        let lengths = (12..24).flat_map(|exponent| [1 << exponent, (1 << exponent) + 1]);
-        for length in lengths {
-            let capacity = select_capacity(length);
-            assert!(capacity >= length && capacity.is_multiple_of(ALIGNMENT), "length {length}");
+        for capacity in (12..24).map(|exponent| 1 << exponent) {
             let mut slots = allocate_slab(capacity);
             slots.iter_mut().zip(1..).for_each(|(slot, value)| slot.fill(value));
             for (slot, value) in slots.into_iter().zip(1..) {

@@ -72,6 +72,6 @@ impl StreamHandler<ReadShard> for Replica {
         let outcome: DiskOutcome<()> = (self.disk.get_report(), status);
         let payload = result.unwrap_or(FileBytes::Copied(Bytes::new()));
         // A failure means that the reader no longer needs the reply.
-        let _ = stream.sender.send_last_frame(encode_value(&outcome), payload).await;
+        let _ = stream.sender.send_file_frame(encode_value(&outcome), payload).await;
     }
 }

@@ -84,15 +84,14 @@ pub trait FrameSender: Send + Sync {
     /// not reading. Cancelling this future resets the stream.
     async fn send_frame(&mut self, header: Bytes, payload: &[Bytes]) -> Result<(), RpcError>;
 
-    /// Sends a frame and ends this direction. An unencrypted connection does not copy `payload`.
-    async fn send_last_frame(
-        mut self: Box<Self>,
-        header: Bytes,
-        payload: FileBytes,
-    ) -> Result<(), RpcError> {
-        let payload = payload.into_bytes().map_err(|_| RpcError::Disconnected)?;
-        self.send_frame(header, &[payload]).await
+    /// Like [`Self::send_frame`]. An unencrypted connection sends `payload` without copying it.
+    async fn send_file_frame(&mut self, header: Bytes, payload: FileBytes) -> Result<(), RpcError> {
+        self.send_frame(header, &[copy_payload(payload)?]).await
     }
+}
+
+pub(crate) fn copy_payload(payload: FileBytes) -> Result<Bytes, RpcError> {
+    payload.into_bytes().map_err(|_| RpcError::Disconnected)
 }
 
 #[async_trait]

@@ -7,17 +7,15 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use barrow_buffer::{AlignedBuffer, prefetch_bytes};
+use barrow_buffer::AlignedBuffer;
 use rustls::{AlertDescription, ContentType, Error};
 use tokio::io::AsyncWrite;
 
 use crate::handshake::Session;
 use crate::record::{KEY_UPDATE, MAX_CONTENT_SIZE, MAX_RECORD_SIZE, RecordCipher};
 
-/// The most ciphertext in one system call. It covers a shard frame of 256 KiB and its header.
-const BATCH_SIZE: usize = 17 * MAX_RECORD_SIZE;
-/// This much of the next record is loaded into the CPU cache while one is encrypted.
-const PREFETCH_SIZE: usize = 4 << 10;
+/// The most ciphertext in one system call.
+const BATCH_SIZE: usize = 256 << 10;
 /// A key update that asks for none in return.
 const KEY_UPDATE_MESSAGE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
 /// A last message may exceed the limit, which RFC 9325 recommends but does not require, by this
@@ -117,9 +115,6 @@ impl RecordWriter {
             content_size += copied.len();
             *slice = rest;
             slices.next_if(|slice| slice.is_empty());
-        }
-        if let Some(next) = slices.peek() {
-            prefetch_bytes(&next[..next.len().min(PREFETCH_SIZE)]);
         }
         unsent.end += self.cipher.encrypt_record(content_type, content_size, record)?;
         Ok(content_size)

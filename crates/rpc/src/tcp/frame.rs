@@ -15,7 +15,7 @@ use super::connection::write_slices;
 use super::prefix::{PREFIX_SIZE, Prefix, encode_prefix};
 use crate::{Frame, MAX_MESSAGE_SIZE, MAX_PAYLOAD_SIZE, RpcError};
 
-pub(super) const END_MARKER: [u8; PREFIX_SIZE] = [0xff; PREFIX_SIZE];
+const END_MARKER: [u8; PREFIX_SIZE] = [0xff; PREFIX_SIZE];
 
 /// The encoded prefix of a frame whose sizes are within their limits.
 #[derive(Clone, Copy)]
@@ -30,10 +30,6 @@ impl FramePrefix {
         check_size(header.len(), MAX_MESSAGE_SIZE)?;
         check_size(payload_size, MAX_PAYLOAD_SIZE)?;
         Ok(Self(encode_prefix(payload_size as u64, header)))
-    }
-
-    pub(super) fn as_bytes(&self) -> &[u8] {
-        &self.0
     }
 }
 

@@ -12,7 +12,6 @@ use std::task::{Context, Poll, Waker, ready};
 
 use barrow_buffer::PipedPages;
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
 use super::connection::{BufferedSocket, Connection};
@@ -66,14 +65,6 @@ impl Half {
         shared
             .as_ref()
             .is_some_and(|active| active.connection.socket.get_ref().as_plain().is_some())
-    }
-
-    /// While a plain connection is corked, it sends only full packets.
-    pub(super) fn set_cork(&self, is_corked: bool) -> io::Result<()> {
-        let shared = self.shared.lock();
-        let active = shared.as_ref().ok_or(io::ErrorKind::ConnectionAborted)?;
-        let socket = active.connection.socket.get_ref().as_plain();
-        SockRef::from(socket.ok_or(io::ErrorKind::Unsupported)?).set_tcp_cork(is_corked)
     }
 
     /// Writes all of `pages` to a plain connection.

@@ -3,7 +3,7 @@
 //! The caller's task reads and writes the socket itself, so a payload passes through no queue and
 //! is not copied in user space.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,15 +15,14 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::connection::{Connection, write_slices};
-use super::frame::{END_MARKER, FramePrefix, FrameReader, write_end_marker, write_frame};
+use super::connection::Connection;
+use super::frame::{FramePrefix, FrameReader, write_end_marker, write_frame};
 use super::half::{Half, split_connection};
+use crate::transport::copy_payload;
 use crate::{Frame, FrameReceiver, FrameSender, RpcError, Stream};
 
 /// How long the end markers may take once the sender and the receiver are both dropped.
 const END_TIMEOUT: Duration = Duration::from_secs(30);
-/// With a frame's header and the end marker, it fits in one write to a TLS connection.
-const ENCRYPTED_PIECE_SIZE: usize = 256 << 10;
 
 /// Starts a stream. `release_connection` runs if both directions end with their marker.
 pub(super) fn create_stream(
@@ -84,49 +83,17 @@ impl FrameSender for TcpSender {
         self.run_write(async |half| write_frame(half, prefix, &header, payload).await).await
     }
 
-    async fn send_last_frame(
-        mut self: Box<Self>,
-        header: Bytes,
-        payload: FileBytes,
-    ) -> Result<(), RpcError> {
-        let prefix = FramePrefix::new(&header, payload.get_length())?;
-        self.run_write(async |half| write_last_frame(half, prefix, &header, payload).await).await?;
-        self.half.take().expect("the write has succeeded").finish_direction();
-        Ok(())
-    }
-}
-
-/// Writes a frame and the end marker in as few packets as possible, each of which wakes the peer.
-async fn write_last_frame(
-    half: &mut Half,
-    prefix: FramePrefix,
-    header: &[u8],
-    payload: FileBytes,
-) -> io::Result<()> {
-    match payload {
-        FileBytes::Copied(bytes) => {
-            write_frame(half, prefix, header, &[bytes, Bytes::from_static(&END_MARKER)]).await
-        }
-        FileBytes::Piped(pages) if half.is_plain() => {
-            half.set_cork(true)?;
-            write_frame(half, prefix, header, &[]).await?;
-            half.splice_pages(pages).await?;
-            write_end_marker(half).await?;
-            half.set_cork(false)
-        }
-        // Each piece is encrypted while it is still in the CPU cache from its copy.
-        FileBytes::Piped(mut pages) => {
-            let mut start = [prefix.as_bytes(), header];
-            loop {
-                let piece = pages.take_bytes(ENCRYPTED_PIECE_SIZE)?;
-                let end = if pages.is_empty() { &END_MARKER[..] } else { &[] };
-                let [prefix, header] = std::mem::take(&mut start);
-                write_slices(half, &mut [prefix, header, &piece, end].map(IoSlice::new)).await?;
-                if pages.is_empty() {
-                    return Ok(());
-                }
-            }
-        }
+    async fn send_file_frame(&mut self, header: Bytes, payload: FileBytes) -> Result<(), RpcError> {
+        let pages = match payload {
+            FileBytes::Piped(pages) if self.half.as_ref().is_some_and(Half::is_plain) => pages,
+            payload => return self.send_frame(header, &[copy_payload(payload)?]).await,
+        };
+        let prefix = FramePrefix::new(&header, pages.len())?;
+        self.run_write(async |half| {
+            write_frame(half, prefix, &header, &[]).await?;
+            half.splice_pages(pages).await
+        })
+        .await
     }
 }
 

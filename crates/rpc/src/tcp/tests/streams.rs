@@ -1,9 +1,7 @@
-use std::io::Write;
-
-use barrow_buffer::{ALIGNMENT, FileBytes};
+use barrow_buffer::ALIGNMENT;
 
 use super::*;
-use crate::{Frame, MAX_PAYLOAD_SIZE};
+use crate::MAX_PAYLOAD_SIZE;
 
 /// Returns the client's and the server's end of a new stream.
 async fn open_stream(server: &TestServer, client: &TcpTransport) -> (Stream, Stream) {
@@ -45,25 +43,6 @@ async fn frames_arrive_intact_and_aligned_although_every_read_is_cancelled() {
         }
         assert_eq!(incoming.receiver.receive_frame().await, Ok(None));
         assert_eq!(incoming.receiver.receive_frame().await, Ok(None));
-    }
-}
-
-#[tokio::test]
-async fn last_frame_from_a_file_ends_its_direction_and_leaves_the_connection_reusable() {
-    let (content, mut file) = (create_content(MAX_PAYLOAD_SIZE), tempfile::tempfile().unwrap());
-    file.write_all(&content).unwrap();
-    for (server, client) in start_remote_pairs() {
-        for size in [0, 1000, 256 << 10, (1 << 20) + 1, MAX_PAYLOAD_SIZE] {
-            let (mut outgoing, incoming) = open_stream(&server, &client).await;
-            let payload = FileBytes::read_file(&file, 0, size).unwrap();
-            let sending = incoming.sender.send_last_frame("last".into(), payload);
-            let (sent, received) = tokio::join!(sending, outgoing.receiver.receive_frame());
-            let expected = Frame { header: "last".into(), payload: content.slice(..size) };
-            assert!(sent.is_ok() && received == Ok(Some(expected)), "size {size}");
-            assert_eq!(outgoing.receiver.receive_frame().await, Ok(None));
-            drop((outgoing, incoming.receiver));
-            wait_for_pool_size(&client, 1).await;
-        }
     }
 }
 
