@@ -4,7 +4,7 @@
 
 With fast disks, CPU time sets the cost of a site. The goals were 3 times MinIO's ingest and twice its reads on
 the same 12 cores. The first working version only matched MinIO, at 6.8 CPU s/GB ingested and 2.4 s/GB read.
-Current figures are in [docs/performance/cpu.md](../docs/performance/cpu.md).
+Current figures are in [docs/performance/cpu.md](../docs/performance/cpu.md). [cpu-0.5.0.md](cpu-0.5.0.md) has later work.
 
 Unless noted, figures are single runs of the rig's `cpu` profile with 10 or 12 parts per master, on otherwise
 idle Zen 3 virtual machines. Equal runs differ by about 5%. Each row compares runs on one machine.

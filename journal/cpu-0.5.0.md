@@ -1,0 +1,105 @@
+# Twice MinIO's speed: a second attempt
+
+## Problem
+
+The goals were twice MinIO's ingest and reads on the same cores, with and without TLS, and 3.4 times the rate from a
+gateway with 16 CPUs instead of 4. **None is met.** [docs/performance](../docs/performance/cpu.md) has the figures. They
+are from a build that still had the two commits of [the last table](#not-kept) that were later removed.
+
+"Zen 3" is an idle virtual machine with the full `cpu` and `tls` profiles, where equal runs differ by up to 8%. "Zen 5" is
+a busy one with 6.4 GB per run, where they differ by 20%. Small gains are therefore taken from `perf record -g`, by stage.
+
+## What had been lost since 0.4.0
+
+- **The default CRC64NVME costs nothing**, because every body already had that CRC.
+- **The first version of hints** retained all 12 shards whenever disks seemed busy, and a queue for the CPUs looks the
+  same. A node's RSS rose from 250 to 570-620 MB. On Zen 5, ingest took 4.7-5.4 s/GB against 3.7-4.6, with 0.8 s/GB of page
+  faults. On Zen 3, whose memory had been touched before, it took 3.69 against 3.64. [The later design](handoff.md) is back at 260 MB.
+- **Ingest no longer keeps the CPUs busy:** 9.2 to 9.9 of 12 in 8 runs, against 11.0 to 11.3 for 0.4.0. Without the
+  changes below it was 9.5 with TLS and 11.0 without, in one run each. That costs 12 to 14% of the rate of a run of 10 s.
+  In one trace on the busy machine, 0.1 GB were acknowledged in the first 5 s, and 7 GB in the next 10. By reading, a new disk
+  assumes one shard per second, and the set's queue grants only its target delay of that until the disks have
+  samples. **This is neither confirmed nor fixed.** A longer run would show whether the loss is a fixed time.
+
+## Where the time goes
+
+CPU s/GB on Zen 3, one profile each. The goal is half of MinIO's median.
+
+| Stage | Ingest | With TLS | Read | With TLS |
+|---|---|---|---|---|
+| TCP: send, receive and softirq | 1.27 | 1.13 | 0.68 | 0.80 |
+| tmpfs and pipes | 0.82 | 0.78 | 0.18 | 0.28 |
+| CRCs: 6 passes, 4.5 with TLS, 2 in a read | 0.38 | 0.28 | 0.13 | 0.13 |
+| MD5 | 0.36 | 0.39 | | |
+| Reed-Solomon | 0.10 | 0.09 | | |
+| AES-GCM | | 0.58 | | 0.50 |
+| **Sum of these** | **2.93** | **3.25** | **0.99** | **1.71** |
+| Copies in user space | 0.03 | 0.21 | | 0.20 |
+| Tasks, allocation, page faults, other system calls | 0.72 | 0.85 | 0.19 | 0.27 |
+| Total | 3.68 | 4.31 | 1.18 | 2.18 |
+| Goal | 2.69 | 3.81 | 1.00 | 1.65 |
+
+Three goals are at or below the sum of the first six rows, so no saving in tasks reaches them. TLS ingest could, if the
+last row shrank by 60%. That row is flat: no function has more than 0.05 s/GB. With 0.4.0, a frame already arrives
+in one `recv` and leaves in one `writev`, so there are few spurious events to remove.
+
+MD5 would take 0.26 with full lanes. A batch advances all bodies equally, so the fastest body sets the number of batches.
+
+## Kept
+
+| Change by itself | Without | With |
+|---|---|---|
+| AES-GCM from `aws-lc-rs` on CPUs with AVX-512. Zen 5, its stage, 2 runs each | Ingest 0.60-0.65, read 0.50-0.53 | 0.40-0.43, and 0.05 more for copies; 0.27-0.29 |
+| A read computes a shard's CRC-32C as the shard arrives. Stage of all CRCs | Zen 5 0.09-0.11; Zen 3 0.14 | 0.06-0.07; 0.13 |
+| MD5 of two bodies, interleaved in general-purpose registers. Zen 5, the kernel alone, 3 runs | 1.31-1.36 | 0.65-0.74 |
+| A lone body's MD5 runs on another thread. Zen 3, median of 9 requests, one run | PutObject of 100 MB 362 ms, of 12 MB 51; CopyObject of 100 MB 261 | 232, 39; 170 |
+
+- `aws-lc-rs` still has no VAES kernel for AVX2, so Zen 3 keeps `ring`. The price is a second library and about 100 CPU seconds
+  of a first build. With cached records of 16 KiB, it took 0.07-0.10 s/GB, `graviola` 0.10 and `ring` 0.14-0.22. Encrypting out of place
+  changed that by less than the noise, so the copy stays.
+- Three interleaved messages took 0.8 s/GB and four 0.8 to 1.0, when two took 0.8 to 0.9. Their state no longer fits in the registers.
+- The last row came from `tools/rig/operations.py`. A single large PutObject was the worst case beside MinIO, because one task
+  received, hashed and encoded in turn. The two builds also differ in the other rows, which do not affect a lone plaintext upload.
+  Small requests were about 10% slower in that run, also those that have no body, so that is taken for noise.
+
+## Not kept
+
+Zen 3, one run each. The reference took 3.56-3.79 s/GB for ingest and 1.15-1.26 for reads in 5 runs.
+
+| Attempt | Result |
+|---|---|
+| Poll only the reply streams that were woken | Ingest 3.79 |
+| Yield before an MD5 batch that is not full, once or 4 times | 3.64; the stage stayed at 0.40 |
+| Huge pages for the heap; never returning memory | 3.59; 3.58 |
+| Frames of 512 KiB; shard sockets of 1 MiB; client sockets of 1 MiB | 3.83; 3.51; 3.48 |
+| Extents of at least 1 MiB; of at most 256 KiB | 3.75; 3.42, but direct I/O needs larger ones |
+| Frames, sockets and extents of 1 MiB together | 3.38, in twice the memory |
+| Read windows of 2, 4 and 16 MiB instead of 8 | Read 1.41, 1.36 and 1.17 |
+| One window in flight instead of two; `pread` instead of pipes | 1.22; 1.78 |
+| The commit "Send a shard frame in one TLS batch, and prefetch the next record" | TLS sends 0.45 to 0.46, copies 0.19 to 0.20 |
+| The commit "End a shard read in the packets of its payload" | Softirq 0.15 to 0.14; with TLS 0.15 to 0.18 |
+
+**Wrong guess:** to cancel the noise of the busy machine, four variants ran at once on the same CPUs. That promised 18% from the first
+two rows and 25% from large frames. But only the reference ran under `perf`, and 48 processes on 12 CPUs have colder caches, which
+overstates the cost of each event. The idle machine confirmed neither.
+
+Sending without a copy is the largest removable cost, at an estimated 0.2 s per GB sent. It was not built. `MSG_ZEROCOPY` copies on
+loopback, so it needs two machines to measure. With `vmsplice`, a local peer such as HAProxy still refers to the pages after TCP has
+acknowledged them, so reusing a buffer could give a client wrong bytes.
+
+## One gateway
+
+Zen 3 with TLS, 64 parts of 64 MiB in flight, one run each.
+
+| The gateway's CPUs | 2 | 4 | 4, beside another cluster on 12 | 8 | 16 | 16, with 64 permits |
+|---|---|---|---|---|---|---|
+| Ingest, MB/s | 893 | 1,622 | 1,367 | 2,444 | 3,094 | 3,308 |
+| CPUs that it used | 1.8 | 3.5 | 3.5 | 6.3 | 10.3 | 11.9 |
+| Its CPU s/GB | 2.0 | 2.2 | 2.6 | 2.6 | 3.3 | 3.6 |
+| The load generator's CPU s/GB | 0.8 | 0.9 | 1.0 | 1.1 | 1.3 | 1.4 |
+
+0.4.0 had 1,970 MB/s with 4 CPUs and 3,841 with 16, in longer runs. The load generator shares no code with the node, and its cost rises by
+37% from 4 to 16 CPUs, where the gateway's rises by 54%. So most of the loss is the machine's: its virtual CPUs share cores, caches
+or memory bandwidth. The other nodes and the load take 3.5 s/GB, so their 16 CPUs carry at most 4.6 GB/s, and the goal needs 5.5.
+A profile of 8 CPUs on Zen 5 showed no contended lock (`futex` 0.04 of 2.29 s/GB), and MD5 at 0.22. Only a gateway on a machine of its
+own can show whether the rest is a limit of the node.
