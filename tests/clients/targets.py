@@ -39,6 +39,7 @@ class Receiver(ThreadingHTTPServer):
         self.status = 200
         self.requests: list[tuple[str, Any, bytes]] = []
         """The path, headers and body of each."""
+        self.failed_bodies: list[bytes] = []
 
     def list_records(self, bucket: str) -> list[dict[str, Any]]:
         records = [record for *_, body in self.requests for record in json.loads(body)["Records"]]
@@ -58,6 +59,8 @@ class ReceiverConnection(BaseHTTPRequestHandler):
         status = 400 if b'"refused/' in body else self.server.status
         if status == 200:
             self.server.requests.append((self.path, self.headers, body))
+        else:
+            self.server.failed_bodies.append(body)
         self.send_response(status)
         self.send_header("content-length", "0")
         self.end_headers()

@@ -4,7 +4,6 @@ import hmac
 import json
 import shutil
 import socket
-import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -12,7 +11,7 @@ from dataclasses import replace
 import pytest
 from adapters import AwsCli, MinioClient
 from botocore.exceptions import ClientError
-from cluster import run_cluster, wait_until
+from cluster import TIMEOUT_SECONDS, run_cluster, wait_until
 from targets import Receiver, serve_in_thread
 
 SECRET = "the secret of the webhook"
@@ -199,15 +198,14 @@ def test_outage_of_a_webhook_and_a_crash_of_all_nodes_lose_no_event(settings, re
 
 def test_refused_events_delay_no_other_key(cluster, s3, bucket, unreliable):
     put_rules(s3, bucket, create_rule("unreliable"))
-    for index in range(150):
+    # A webhook that is down gets one retry per second, so these keys would outlast the wait.
+    for index in range(2 * TIMEOUT_SECONDS):
         s3.put_object(Bucket=bucket, Key=f"refused/{index}")
     unreliable.status = 503
     s3.put_object(Bucket=bucket, Key="master")
-    time.sleep(1)
-    unreliable.status, start_time = 200, time.monotonic()
+    wait_until(lambda: any(b'"master"' in body for body in unreliable.failed_bodies))
+    unreliable.status = 200
     unreliable.wait_for_records(bucket, 1)
-    # A coordinator would retry only one key of a webhook that is down per second.
-    assert time.monotonic() - start_time < 60
     put_rules(s3, bucket)
     wait_until(lambda: not list_backlogs(cluster))
 
