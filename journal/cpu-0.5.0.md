@@ -17,9 +17,10 @@ a busy one with 6.4 GB per run, where they differ by 20%. Small gains are theref
   faults. On Zen 3, whose memory had been touched before, it took 3.69 against 3.64. [The later design](handoff.md) is back at 260 MB.
 - **Ingest no longer keeps the CPUs busy:** 9.2 to 9.9 of 12 in 8 runs, against 11.0 to 11.3 for 0.4.0. Without the
   changes below it was 9.5 with TLS and 11.0 without, in one run each. That costs 12 to 14% of the rate of a run of 10 s.
-  In one trace on the busy machine, 0.1 GB were acknowledged in the first 5 s, and 7 GB in the next 10. By reading, a new disk
-  assumes one shard per second, and the set's queue grants only its target delay of that until the disks have
-  samples. **This is neither confirmed nor fixed.** A longer run would show whether the loss is a fixed time.
+  The time is lost at the start. With 96 parts of 24 MiB on the busy machine, a new cluster acknowledged under 0.2 GB in its first
+  3 s and all 2.4 GB within 2 s more, in 2 of 2 runs; 0.4.0 had finished after 2.5 s. By reading, a new disk assumes one shard per
+  second, so the set's queue grants about 5 parts. It hears of the real rate only from a later Open, which its own estimate
+  delays by up to `PROBE_INTERVAL`. A report after a part's commit would end the pause. **That is not built.**
 
 ## Where the time goes
 
