@@ -245,11 +245,12 @@ fn choose_window_size(
     (has_room && bytes_in_flight < allowed_bytes.min(READ_AHEAD_BYTES)).then_some(size)
 }
 
-/// Returns the allowance after the consumer took `duration` for `size` bytes. It grows gradually,
-/// because a socket's buffer takes bursts even from a slow consumer.
+/// Returns the allowance after the consumer took `duration` for `size` bytes. It grows gradually while
+/// a window could fit in a socket's buffer, which takes bursts even from a slow consumer.
 fn adapt_allowance(allowed_bytes: usize, size: usize, duration: Duration, limit: usize) -> usize {
     let consumable_bytes = (size as f64 * READ_AHEAD_TIME.div_duration_f64(duration)) as usize;
-    consumable_bytes.min(2 * allowed_bytes.max(size)).min(limit)
+    let max_bytes = if size < STANDARD_WINDOW_BYTES { 2 * allowed_bytes.max(size) } else { limit };
+    consumable_bytes.min(max_bytes).min(limit)
 }
 
 /// Returns the overlap of `range` with each part, as one window of any size.
@@ -278,13 +279,15 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     #[test]
-    fn the_allowance_falls_at_once_and_grows_by_doubling() {
+    fn the_allowance_falls_at_once_and_grows_by_doubling_up_to_a_standard_window() {
         let adapt = |allowed_bytes, size, duration| {
             adapt_allowance(allowed_bytes, size, duration, READ_AHEAD_BYTES)
         };
         assert_eq!(adapt(16 << 20, 8 << 20, Duration::from_secs(32)), 512 << 10);
         assert_eq!(adapt(0, 512 << 10, Duration::ZERO), 1 << 20);
         assert_eq!(adapt(12 << 20, 8 << 20, Duration::ZERO), READ_AHEAD_BYTES);
+        let duration = Duration::from_millis(250);
+        assert_eq!(adapt_allowance(16 << 20, 8 << 20, duration, MAX_READ_AHEAD_BYTES), 64 << 20);
     }
 
     #[test]

@@ -243,7 +243,7 @@ impl SetClient {
                 extend_suspects(&mut comparison, &window, &stored).await;
             }
         }
-        comparison.has_matching_md5 = recoder.verify_md5().await;
+        comparison.has_matching_md5 = recoder.verify_digest().await;
         Ok(comparison)
     }
 }

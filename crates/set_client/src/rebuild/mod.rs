@@ -2,7 +2,7 @@
 //!
 //! The node that rebuilds reads each window once, however many shards it computes from it, and
 //! streams the results to their disks while it reads the next window. It sends the last blocks
-//! only if the decoded part has its recorded MD5. Otherwise `diagnosis` finds the wrong shards.
+//! only if the decoded part has its recorded CRC or MD5. Otherwise `diagnosis` finds the wrong shards.
 //!
 //! A rebuild returns its memory before it waits for the commits. A hard disk commits in groups, and
 //! the next rebuilds must read meanwhile to fill its next group.
@@ -80,7 +80,7 @@ impl SetClient {
         committed.ok_or_else(|| diagnosis::create_undecodable_error(part))
     }
 
-    /// Returns `None`, and commits nothing, if the decoded part does not have its MD5.
+    /// Returns `None`, and commits nothing, if the decoded part does not have its digest.
     async fn write_shards(
         &self,
         rebuild: &PartRebuild,
@@ -110,7 +110,7 @@ impl SetClient {
                 shards.map(|shards| (request.window, shards))
             }))
         });
-        let mut recoder = PartRecoder::new(self, upload, part);
+        let mut recoder = PartRecoder::new(self, upload, part).with_recorded_crc(part);
         let mut next_fetch = fetches.next();
         'windows: while let Some(fetch) = next_fetch {
             if writers.iter().all(RebuiltShardWriter::has_failed) {
@@ -127,7 +127,7 @@ impl SetClient {
                 });
                 if window.range.end < part.size {
                     join_all(sends).await;
-                } else if recoder.verify_md5().await {
+                } else if recoder.verify_digest().await {
                     // A disk commits its shard when the last byte arrives.
                     join_all(sends).await;
                     break 'windows;

@@ -1,6 +1,7 @@
-//! Encodes a decoded part again, and checks it against the MD5 that its upload recorded.
+//! Encodes a decoded part again, and checks it against a digest that its upload recorded.
 
 use barrow_erasure::{DataCrc, PartEncoder, PartIdentity, ShardSegments};
+use barrow_hashing::Crc64;
 use barrow_types::{Md5Digest, PartInfo, UploadRef};
 use bytes::Bytes;
 
@@ -8,15 +9,19 @@ use crate::client::SetClient;
 use crate::read::part_hasher::Md5Hasher;
 use crate::read::window::{Window, WindowShards};
 
-/// Every output byte derives from the hashed bytes alone, so a matching MD5 covers parity and
+/// Every output byte derives from the hashed bytes alone, so a matching digest covers parity and
 /// padding too.
 pub struct PartRecoder {
     /// `None` after the last window.
     encoder: Option<PartEncoder>,
     /// Set by the last window.
     data_crc: DataCrc,
-    hasher: Md5Hasher,
-    expected_md5: Md5Digest,
+    expected: ExpectedDigest,
+}
+
+enum ExpectedDigest {
+    Md5(Md5Digest, Box<Md5Hasher>),
+    Crc(Crc64),
 }
 
 impl PartRecoder {
@@ -25,8 +30,16 @@ impl PartRecoder {
         Self {
             encoder: Some(PartEncoder::new(identity)),
             data_crc: DataCrc::default(),
-            hasher: Md5Hasher::new(&set.environment),
-            expected_md5: part.md5,
+            expected: ExpectedDigest::Md5(part.md5, Box::new(Md5Hasher::new(&set.environment))),
+        }
+    }
+
+    /// Compares the CRC instead, if `part` has recorded one. The encoder computes that anyway, whereas
+    /// the MD5 of a part takes as long as reading it from hard disks.
+    pub fn with_recorded_crc(self, part: &PartInfo) -> Self {
+        match part.optional.decode_fields().ok().and_then(|fields| fields.crc64) {
+            Some(crc) => Self { expected: ExpectedDigest::Crc(Crc64(crc)), ..self },
+            None => self,
         }
     }
 
@@ -50,7 +63,9 @@ impl PartRecoder {
         let mut encoder = self.encoder.take().expect("no window follows the last");
         for chunk in chunks {
             encoder.push_chunk(chunk.clone());
-            self.hasher.append_chunk(chunk).await;
+            if let ExpectedDigest::Md5(_, hasher) = &mut self.expected {
+                hasher.append_chunk(chunk).await;
+            }
         }
         if is_last {
             let (segments, data_crc) = encoder.finish_with_crc();
@@ -61,9 +76,12 @@ impl PartRecoder {
         }
     }
 
-    /// Returns whether the bytes that were encoded have the part's MD5.
-    pub(crate) async fn verify_md5(self) -> bool {
-        let hashed_crc = self.hasher.verify_md5(self.expected_md5).await;
-        hashed_crc.is_some_and(|crc| self.data_crc.matches_body(crc))
+    /// Returns whether the bytes that were encoded have the part's digest.
+    pub(crate) async fn verify_digest(self) -> bool {
+        let body_crc = match self.expected {
+            ExpectedDigest::Md5(md5, hasher) => hasher.verify_md5(md5).await,
+            ExpectedDigest::Crc(crc) => Some(crc),
+        };
+        body_crc.is_some_and(|crc| self.data_crc.matches_body(crc))
     }
 }

@@ -39,7 +39,7 @@ impl SetClient {
             let get_segment = |member| segments[part.version.get_shard_index(member)].clone();
             unsent = targets.iter().map(get_segment).collect();
         }
-        if !recoder.verify_md5().await {
+        if !recoder.verify_digest().await {
             return Err(create_mismatch());
         }
         // A disk commits its shard when the last byte arrives.

@@ -167,7 +167,7 @@ impl<'a> PartSalvage<'a> {
                 unsent = targets.iter().map(|member| get_segment(member).clone()).collect();
             }
         }
-        if !recoder.verify_md5().await {
+        if !recoder.verify_digest().await {
             return Ok(None);
         }
         for index in wrong_sources {
