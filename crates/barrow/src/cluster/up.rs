@@ -351,7 +351,11 @@ impl NodeProcess {
 }
 
 /// Shares the CPUs among the nodes. Rounding up lets a busy node use a CPU that another leaves idle.
+/// The runtime's own variable overrides that, for a load that concentrates on one node.
 fn count_worker_threads(node_count: usize) -> Result<usize> {
+    if let Ok(count) = env::var("TOKIO_WORKER_THREADS") {
+        return count.parse().with_context(|| format!("TOKIO_WORKER_THREADS is {count:?}"));
+    }
     Ok(thread::available_parallelism()?.get() / node_count + 1)
 }
 

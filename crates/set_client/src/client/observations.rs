@@ -253,10 +253,13 @@ impl SetClient {
         self.compute_read_rate().is_some_and(|rate| rate >= MIN_HARD_DISK_BYTES_PER_SECOND)
     }
 
-    /// Returns the median of the members' read rates, in bytes per second.
+    /// Returns the median of the members' read rates, in bytes per second. For a disk that has not read
+    /// yet, the rate of its current writes stands in.
     fn compute_read_rate(&self) -> Option<u64> {
         let observations = self.lock_observations();
-        let rates = observations.members.iter().filter_map(|member| member.load.read_rate);
+        let get_rate =
+            |it: &Observation| it.load.read_rate.or(it.load.write_rate.filter(|_| it.is_writing()));
+        let rates = observations.members.iter().filter_map(get_rate);
         compute_median(rates.map(|rate| rate.bytes_per_second))
     }
 
