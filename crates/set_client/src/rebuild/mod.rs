@@ -2,7 +2,7 @@
 //!
 //! The node that rebuilds reads each window once, however many shards it computes from it, and
 //! streams the results to their disks while it reads the next window. It sends the last blocks
-//! only if the decoded part has its recorded CRC or MD5. Otherwise `diagnosis` finds the wrong shards.
+//! only if the decoded part has its recorded checksums. Otherwise `diagnosis` finds the wrong shards.
 //!
 //! A rebuild returns its memory before it waits for the commits. A hard disk commits in groups, and
 //! the next rebuilds must read meanwhile to fill its next group.
@@ -60,10 +60,14 @@ impl SetClient {
         sources: MemberSet,
     ) -> Result<MemberSet, StoreError> {
         let &PartRebuild { upload, ref part, targets, class, .. } = rebuild;
-        let write_shards = |sources, preferred| self.write_shards(rebuild, sources, preferred);
+        let create_recoder = || PartRecoder::new(self, upload, part);
+        let write_shards =
+            |sources, preferred| self.write_shards(rebuild, sources, preferred, create_recoder());
         let discard_wrong_shards = || Box::pin(self.discard_wrong_shards(upload, part, class));
         // A target with a corrupt block still has intact ones, which may be indispensable.
-        let mut committed = write_shards(sources | targets, sources - targets).await?;
+        let recoder = create_recoder().with_recorded_crc(part);
+        let mut committed =
+            self.write_shards(rebuild, sources | targets, sources - targets, recoder).await?;
         if committed.is_none()
             && let Some(wrong) = discard_wrong_shards().await?
         {
@@ -86,6 +90,7 @@ impl SetClient {
         rebuild: &PartRebuild,
         sources: MemberSet,
         preferred_sources: MemberSet,
+        mut recoder: PartRecoder,
     ) -> Result<Option<MemberSet>, StoreError> {
         let &PartRebuild { upload, ref part, targets, class, ref memory } = rebuild;
         let call = WriteRebuiltShard { upload, part: part.clone(), class };
@@ -110,7 +115,6 @@ impl SetClient {
                 shards.map(|shards| (request.window, shards))
             }))
         });
-        let mut recoder = PartRecoder::new(self, upload, part).with_recorded_crc(part);
         let mut next_fetch = fetches.next();
         'windows: while let Some(fetch) = next_fetch {
             if writers.iter().all(RebuiltShardWriter::has_failed) {

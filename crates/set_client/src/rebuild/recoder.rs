@@ -21,7 +21,8 @@ pub struct PartRecoder {
 
 enum ExpectedDigest {
     Md5(Md5Digest, Box<Md5Hasher>),
-    Crc(Crc64),
+    /// `None` once a window has differed from its cross-checksums.
+    Crc(Option<Crc64>),
 }
 
 impl PartRecoder {
@@ -34,11 +35,13 @@ impl PartRecoder {
         }
     }
 
-    /// Compares the CRC instead, if `part` has recorded one. The encoder computes that anyway, whereas
-    /// the MD5 of a part takes as long as reading it from hard disks.
+    /// Compares two cheap checksums instead, if `part` has recorded its CRC. The MD5 of a part takes
+    /// as long as reading it from hard disks. That CRC has the polynomial of the block checksums, so
+    /// the cross-checksums, which have another, must find the errors that those have missed. Only
+    /// [`Self::recode_window`] checks them.
     pub fn with_recorded_crc(self, part: &PartInfo) -> Self {
         match part.optional.decode_fields().ok().and_then(|fields| fields.crc64) {
-            Some(crc) => Self { expected: ExpectedDigest::Crc(Crc64(crc)), ..self },
+            Some(crc) => Self { expected: ExpectedDigest::Crc(Some(Crc64(crc))), ..self },
             None => self,
         }
     }
@@ -50,6 +53,9 @@ impl PartRecoder {
         window: &Window,
         shards: &WindowShards,
     ) -> ShardSegments {
+        if let ExpectedDigest::Crc(crc) = &mut self.expected {
+            *crc = crc.filter(|_| window.matches_cross_checksums(shards));
+        }
         self.encode_chunks(window.extract_data(shards), window.range.end == window.part.size).await
     }
 
@@ -80,7 +86,7 @@ impl PartRecoder {
     pub(crate) async fn verify_digest(self) -> bool {
         let body_crc = match self.expected {
             ExpectedDigest::Md5(md5, hasher) => hasher.verify_md5(md5).await,
-            ExpectedDigest::Crc(crc) => Some(crc),
+            ExpectedDigest::Crc(crc) => crc,
         };
         body_crc.is_some_and(|crc| self.data_crc.matches_body(crc))
     }
