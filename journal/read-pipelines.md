@@ -45,7 +45,7 @@ of its disks was the drive reading ahead.
 | Whole parts from one budget, which is returned before the commit; 32 in flight | 105 to 156 | Half of the runs still read 1 MiB at a time |
 | The window is chosen after the wait for memory, and each rebuild has its own task | 81 | Still small reads |
 | A hard disk reports at most 400 MB/s of reads | 99 to 112 | Whole shards, and sources idle for half of the time. At a quarter of full speed it was 161 |
-| Two CRCs replace the MD5, and the node has 4 threads instead of one | REFILL | |
+| Two CRCs replace the MD5, and the node has 4 threads instead of one | 173 | The refilled disk is idle for 1%, and its sources for 22% |
 
 - **Small reads sustained themselves.** The kernel read ahead of them, the hits made the disk report gigabytes per second, and so the gateway took it for an SSD and kept reading small.
 - **Disks that had only written had no read rate**, so beside clients the first 20 rebuilds used small reads. They took 25 s, and held the round open. The write rate now stands in.
@@ -60,6 +60,8 @@ of its disks was the drive reading ahead.
 | Sources prefetch a shard into their page cache, and the gateway reads 8 MiB windows | It needs no large buffers, but a test for cached pages that starts no I/O, which `RWF_NOWAIT` did not promise us, and the same sources for every window |
 | A budget of 1 GiB for one set instead of 640 MiB | 156 against 152 MB/s. Memory was not the limit |
 | Rounds of 100 s instead of 20 | 152 against 148 MB/s. An urgent object would wait that long |
+
+With all of this, a refill beside the brief's peak reached 91 MB/s, and one at saturation 23 MB/s with ingest at 79%. These three runs used a development build that did not yet check the cross-checksums.
 
 Beside a light load, a group under 32 MiB now stays open for the time of 80 MiB of reads, if a large read has started that recently. Before, it stayed open only while a read was queued, and each gap
 between two reads cost a commit.
