@@ -1,7 +1,7 @@
 # One scheduler for each hard disk
 
-**The scheduler is built, but is not part of the program yet.** It is the patch series in `patches/disk-scheduler/`, because it has had no
-independent fault test and was hardly measured together with hinted handoff. [To apply it](#to-apply-it) has the steps.
+[Disk scheduling](../docs/disk-scheduling.md) has the rules, and [hard disks](../docs/performance/hard-disks.md) the current figures. This file has the first
+design and then [its second round](#the-second-round). [Reads, rebuilds and scrub](read-pipelines.md) have their own file.
 
 ## Problem
 
@@ -57,9 +57,9 @@ Whole shards in random order, in MB/s:
 | `O_DIRECT`, 4 MiB at a time, as scrub did | 160 | 106 |
 | `O_DIRECT`, 1 MiB at a time | 174 | 142 |
 
-## The design
+## The first design
 
-The series adds `docs/disk-scheduling.md`, which has the rules. They replace the write-bound test, the smaller groups beside readers, four timeouts in units of
+The rules replace the write-bound test, the smaller groups beside readers, four timeouts in units of
 the last fsync, the markers' own timeout, and the lock that serialized large reads outside the scheduler.
 
 | Question | Chosen | Why not the alternative |
@@ -68,9 +68,9 @@ the last fsync, the markers' own timeout, and the lock that serialized large rea
 | How to keep the cache short | Predict it from the rate of earlier groups | A FLUSH after every 32 MiB would be exact, but loses a revolution each time, 5% by calculation |
 | When a group ends | When it is large, or the disk would become idle | Timers in seconds suit only one speed of disk. A group that is always busy also measures the rate for free |
 | One log write per group, by renaming before the fsync | No | It is safe only by how XFS and ext4 order their journals, and saves 8 ms |
-| The readers' share | Still equal to the writers' | A fifth of that weight would give about 75% ingest beside 13% for readers, by calculation, but would also cap any number of readers there |
+| The readers' share | Equal to the writers', until the second round | A fifth of that weight would give about 75% ingest beside 13% for readers, by calculation, but would also cap any number of readers there |
 
-## Results
+## Its results
 
 Three alternating runs of 24 to 44 s each, on a machine that ran four clusters at a time. Both builds had `logbsize=256k`, which the baseline
 had not. The new build is the first version of the detector, and precedes hinted handoff. No master failed.
@@ -114,7 +114,7 @@ A disk's second in `long` is now 937 ms of shards, 38 of log, 11 of inodes, 8 of
 - We suspect it of the bad runs with small parts, but did not catch one in a trace. A small group on an empty cache can be fsynced in 12 ms, which counted as an SSD,
   and one repetition that met a register's fsync counted as latency. A hard disk is now reclassified only under 4 ms, or after three slow repetitions.
 
-The series has the corrected detector. With it, and with hinted handoff:
+With the corrected detector, and with hinted handoff:
 
 | Case | Result |
 |---|---|
@@ -122,20 +122,92 @@ The series has the corrected detector. With it, and with hinted handoff:
 | `small-parts`, one run each on SATA and SAS | 70% and 73%, all masters with 12 holders. Two runs do not prove that the bad ones are gone: the first detector also had a run with 71% |
 | `moving-slow`, one run of 60 s | 66%, or 61% by the disks' transfers; 9 or 10 holders, and disks idle for 25% of the time. That is no better than 0.4.0, and is not traced |
 
-## To apply it
+## The second round
 
-```sh
-git am journal/patches/disk-scheduler/*.patch && git rm -r journal/patches/disk-scheduler
-```
+Unless a table says otherwise, each figure is one run of 45 to 60 s on a machine that ran four clusters at a time. Equal runs differ by about 1 point, and those with
+short masters by 2. The disks' own share of shard writes is given, because the slope of acknowledgements varies twice as much.
 
-On top of a6947c63 it passed the 118 unit tests of `barrow-disk`, 26 cluster tests of `disks::`, and 40 seeds of the simulation. Of the simulation's 146 own tests, 14 failed,
-and the same 14 failed without it. Clippy and `power_loss.py` last ran before the detector was corrected. Then:
+### The size of a group is limited by the parts in flight
 
-1. Run `scripts/test`. The other cluster tests, the Python tests, and the unit tests of `ReadLimits` and of the mount option's warning have never run with it. Nor has that warning been seen on a real mount.
-   The new scheduler tests were not run against a defect.
-2. Run `power_loss.py` on XFS and ext4, a few thousand seeds, and an independent fault test, which should review the [changed tests](#changed-tests).
-3. Compare `moving-slow`, `healthy` and `small-parts` with and without it, three times each. The hints' share of a disk comes from its write delay, which longer groups change.
-4. Add to the changelog that XFS should be mounted with `logbsize=256k`, link `docs/disk-scheduling.md` from the README, and correct the rebuild times in `docs/capacity.md`.
+**Wrong guess:** that a higher limit makes groups larger. With 256 MiB instead of 192, those of `long` had only 24 shards. A part waits for one commit as a shard, and for the
+next as a marker, and its client then needs time to send another. So a group can have only about 40% of the parts in flight. Above that the disk runs dry, all parts fall
+into step, and large and small groups alternate.
+
+The first rule left half a group's size of writes queued. It failed for small parts, because the pacer had already started those: they belonged to the same group.
+We compared rules in a throwaway model of 12 disks and closed-loop clients, which reproduced the alternation. It reads about 4 points above the cluster.
+
+| Rule, in the model | 74 parts of 8 MiB | 30, 40 and 60 parts of 64 MiB |
+|---|---|---|
+| Leave half of the group's size | 72.0% | 85, 89, 92% |
+| Leave its whole size; a quarter | 73.9%; 72.0% | |
+| Keep a small group open for 50 ms while shards arrive | 72.0% | |
+| End when markers wait, and little is queued | 72 to 73.7% | |
+| A fixed size of 32 MiB, which suits only this load | 75.3% | |
+| End at 80% of the previous group plus the queue | 75.2% | 85, 89, 93% |
+| **The same with 70%** | 75.6% | 89, 91, 92% |
+
+In the cluster, other divisors of the old rule gave 66 to 69% for `small-parts`. A remainder of at most 48 MiB gave 93.0% for `long`.
+The new rule, together with the next change, gave 72% and 93.8%.
+
+Admission therefore must not hold a hard disk's queue short: in the model, 40 parts in flight cost 1 point against 60, and 30 cost 4.
+
+### The time between the two writes of the journal
+
+Each further fsync of a group only flushes an empty cache, but a group of 65 shards left the drive idle for 19 ms, which is two more revolutions. After the first fsync, four threads now share them.
+The markers are created before the first, while the drive still empties its cache. That alone measured as noise: 65.9% with it and 67.2% without.
+
+### Complete
+
+It had six steps with fsyncs: two for the register at its start, two for the manifest, and two to publish. The manifest's steps took four flushes, each behind new writes,
+and a straggling disk first waited for the end of its group.
+
+| Change | Effect |
+|---|---|
+| A manifest, or a shard that one waits for, ends the group after 32 MiB, and is stored in its pause | Median of `healthy` from 3.8 s to 1.9 and 2.2 s at half speed. Ingest was 88.6% without it, and 87.0 and 88.9% with it |
+| Publishing repeats the prepare phase with the ballot that the gateway has just committed | One fsync less, also for PutObject. Not measured alone |
+
+The fence of a publication needs a prepare phase only to learn of restarts, and a ballot that is promised already changes no state. If another proposer has come
+between, the phase is rejected, and a new round starts at once. We did not make promises volatile, which would save one more step: that changes the consensus protocol.
+
+### The readers' share
+
+With equal weights, three downloads took 19% and left ingest 69%. A fixed lower weight would cap any number of readers, so the weight now grows with the reads that wait.
+
+| Weight, against 56 for writes | Ingest | Readers |
+|---|---|---|
+| 56 | 67% | 22% |
+| 2 for each waiting read | 76%, 79% | 11%, 11% |
+| **The same, and 2 more** | 76%, 76%, 77% | 13%, 12%, 13% |
+
+This moves time from readers to writers, as the target asks, and gains little in the sum. Small reads got a lane of their own, which replaced a handicap of 2 s for large ones.
+**A mistake on the way:** a lane that became active started at the writers' virtual time, so a small read waited behind all the credit of the deferred large reads.
+
+### Finds of the independent test
+
+| [Find](testers/disk-scheduler.md) | Change |
+|---|---|
+| Small writes delay reads | A write that fsyncs itself counts its seek toward the slice. Not measured again |
+| `--sync-time` counts as latency | The repeated fsync of an unchanged file is free, so the fault models a hard disk again |
+| The mount option's warning misses subdirectories | It uses the enclosing mount, and says that a remount has no effect |
+| The pacer can keep a wrong prediction | Every commit ends it |
+
+### Where the time goes
+
+Milliseconds of a disk's second on SATA, which the model's trace attributes. The limit is 1,000 ms of shard transfers. The CPUs were 40 to 52% idle, so the disks are the bottleneck.
+
+| | `long` | `long`, full speed | `healthy` | `aged` | `degraded` | `small-parts` | The same on SAS |
+|---|---|---|---|---|---|---|---|
+| Shard writes | 938 | 945 | 891 | 861 | 770 | 721 | 694 |
+| Shard reads | | | | | 107 | | |
+| Positioning between shards | 5 | 4 | 8 | 21 | 26 | 9 | 11 |
+| XFS log | 32 | 27 | 47 | 48 | 43 | 157 | 152 |
+| Inodes, directories, manifests | 13 | 5 | 16 | 24 | 22 | 20 | 19 |
+| Registers | 3 | 2 | 22 | 31 | 14 | 17 | 16 |
+| Idle | 9 | 17 | 14 | 13 | 16 | 74 | 107 |
+| Shards in a group | 30 | 32 | 21 | 19 | 18 | 30 | 30 |
+
+At full speed, a Complete at saturation takes 1.1 to 1.3 s, and the slowest of 42 took 2.1 s. By the traces, each of its four steps with an fsync waits for the 25 to 45 MiB in the cache of the
+ninth fastest disk. We did not trace the slowest.
 
 ## Changed tests
 
@@ -143,14 +215,17 @@ and the same 14 failed without it. Clippy and `power_loss.py` last ran before th
 - `stuck_fsync_delays_only_its_own_group` blocked every fsync of its file, and hung at the repetition. It now blocks the first, and asserts the same.
 - In the simulation, a repeated fsync of an unchanged file takes no time. Otherwise its slow drives would count as latency and form no groups.
 - The test of `ReadLimits` no longer expects large reads to be serialized there. The scheduler's tests do.
+- `disk_uses_groups_only_while_it_seeks` lets the write path measure an injected `sync_time` again, as its review asked.
+- `pacing_follows_a_disk_that_recovers_from_a_long_slowdown` stays slow for 120 s instead of 90, because four groups of the new size take 108 s. Its assertion is the same.
+- The scheduler's tests expect repair's new share and the new size of a full group.
 
 ## Left to do, largest first
 
-1. **Complete** still takes 4 to 5 s at half speed. It has about 8 fsyncs in a row, each behind up to 40 MiB of cache, and waits for stragglers and markers. Holding back writes
-   while a metadata fsync runs should shorten each step. Registers and manifests also cost `healthy` 4 points against `long`.
-2. **Idle refill** leaves its sources 48% idle and its target 34%. One node hashes 8 bytes for each that it writes, and a rebuild does not fetch its next large window while it hashes. Not traced.
-3. **Refill at saturation** uses 7% of the sources, of an allowed 12%: a read waits for the end of a group on each of 8 disks, so it needs more rebuilds in flight.
-4. **Small parts** alternate between groups of 6 and 50 MiB, and wait 3 to 10 ms between the two log writes of a commit. Other values of `REMAINDER_DIVISOR` are untried.
-5. **At the brief's peak** each shard interrupts repair's reads, which costs 13% in seeks. Writes could wait for a minimum slice of reads.
-6. **Scrub** should check one piece while it reads the next.
-7. The comparison with Ceph and MinIO, `run.py --profile hdd`, `moving-slow`, aged cold reads and a real-time run of `probes` were not repeated.
+1. **Small parts on SAS** miss their target by 3 points, all of it idle time. We suspect the empty flushes between the two writes of the journal, which pass through two loop devices in that model.
+2. **Short masters** cost `healthy` 5 points against `long`: 2 for five register writes each, 1.5 for the journal, and the rest for idle time and seeks around those. At real lengths that is about 20 times rarer.
+3. **Backfill copies markers that only wait for the next group.** We suspect it of the isolated journal writes in the timelines, which take about 0.5%. Letting such copies join the group needs a longer timeout than their 1 s.
+4. **XFS writes its inodes back** every 30 s, with about 60 seeks over all allocation groups. Markers that are created in `tmp/` and renamed would touch fewer of them. Half speed doubles this cost.
+5. **Aged cold reads** had 1.7 seeks per shard, where one disk alone has 1.0. That run preceded the quicker start of large windows. The read probe also interrupts a shard every 4 s.
+6. **A round of repair** waits for its last commit before the next starts. We estimate that at 5 of 45 s at saturation.
+7. **The window of running jobs** is 4 MiB at any speed, so on a device of 2 MB/s every read waits 2 s behind it.
+8. The comparison with Ceph and MinIO was not repeated, and most figures of the second round are single runs without 0.4.0 beside them.
