@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::client::SetClient;
 use crate::read::part_hasher::Md5Hasher;
-use crate::read::window::{Window, WindowShards};
+use crate::read::window::{BlockCrcs, Window, WindowShards};
 
 /// Every output byte derives from the hashed bytes alone, so a matching digest covers parity and
 /// padding too.
@@ -54,7 +54,7 @@ impl PartRecoder {
         shards: &WindowShards,
     ) -> ShardSegments {
         if let ExpectedDigest::Crc(crc) = &mut self.expected {
-            *crc = crc.filter(|_| window.matches_cross_checksums(shards));
+            *crc = crc.filter(|_| window.matches_cross_checksums(shards, &BlockCrcs::default()));
         }
         self.encode_chunks(window.extract_data(shards), window.range.end == window.part.size).await
     }
