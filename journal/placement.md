@@ -45,3 +45,22 @@ These are calculations; rebuild time was not measured with fixed groups.
 
 The map stores one range of slots per set instead of 65,536 entries, which would add at least 64 KiB
 to every disk's label. Ranges can be split later without a format change.
+
+## PutObject
+
+PutObject stored new keys on 9 disks beside a healthy, empty set. Measuring 4 sets for each object would cost 48 calls and two register changes, which frames cannot afford.
+So the gateway draws 3 sets, and measures one only if its last reports are better than the home's. With 3 dead disks and an added set, 8 of 8 objects got 12 holders.
+
+## Counts beside a set's queue
+
+With [one queue for each set](set-queue.md), a simultaneous start at the dense site put 9 to 21 masters on a set, instead of 11 to 13. Two causes follow from the code, and are fixed:
+
+- Only one member counts a reservation, and a gateway chose another whenever that one lagged. The others learn of the upload from its first shard, which now waits in the queue. Gateways use the highest count.
+- An upload stopped counting after 15 s without a shard, but the newest ones wait for 44 s. Status showed 186 of 276 uploads on a loaded machine. The limit is now 50 s.
+
+Neither is confirmed as the cause: the local reproduction had too little CPU time. The first estimates of the rates are another suspect.
+
+## A set that degrades while idle
+
+Still open. Its rate is known only from parts. Assuming the worst of every idle set with two dead disks would leave a quarter of 24 nodes' sets unused while two nodes are down, and the
+probe of 4 KiB cannot tell 1 MB/s from a seek. It needs a measured write of about 1 MiB before the choice.

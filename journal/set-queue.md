@@ -73,9 +73,14 @@ With 110, 118, 130 and 145 s in flight, 0, 1, 2 and 3 of 8 masters fail, which i
   The plan now uses the faster of that rate and the disks' own. The model's stall of 40 s does not reproduce the failure, so the gain is from that one run.
 - **The next run failed 1 master without any of its parts stored.** Bodies with a near deadline had the higher delay limit, so first attempts passed the third ones ahead of them. Those now share the limit.
 
+- **Starting the newest uploads shortly before 50 s** failed clients that give up sooner. Real pyarrow did not finish beside 19 other uploads, and in the model 21 masters of clients with a
+  timeout of 30 s failed at an ordinary peak. The SDK for C++ now has a timeout of 25 s, and the queue halves that of any upload whose client abandons a part late.
+
 ## What remains
 
 - **Keeping uploads alive has its price.** With parts of 72 ms and arrivals at 4 times the capacity for 10 minutes, the waiting parts reach 100 s. No master fails, but then nearly all capacity goes
   into keeping them alive: 5% in masters that finish meanwhile, and 65% at twice the capacity. Refusing new uploads would finish more, and fail those.
+- **Complete on a hot key** takes 26 s at the median in `hot_versioned_keys`, against a target of 2 s, and 1.6 s without other load. Admission is not on its path. By reading, the cause is the disk's I/O window
+  of 4 MiB: at 2 MB/s, every write of a register log above 16 KiB waits 2 s behind it. The same makes the slowest small PutObject take 4.5 s.
 - **A part still takes 126 calls**, against a target of 60. Admission has 3.7 of them. The others are the write path's: 51 register reads of the upload and its bucket, 24 of
   revocations, 24 inventories and 12 markers. Each of the three reads happens before and after the body.

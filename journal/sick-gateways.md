@@ -65,3 +65,23 @@ handshake's timeout. So connections use the last address at once, and refresh it
 Closing the longest idle connection does not help when all are busy, so requests leave a sixteenth
 for health checks. `EMFILE` counted as an I/O error and took a disk out of service; it now counts as
 a full queue.
+
+## A dead or partly partitioned gateway
+
+**Several dead nodes behind HAProxy.** A retry of a connection avoids only the node that has just failed, and dead nodes have the fewest connections, so the
+retries alternated between two of them until their next checks. One failed connection now takes a node out. With three nodes killed at once, 4 boto3 clients
+finished their masters, and HAProxy used up its retries for no connection. The keepalive for nodes without power is untested.
+
+**A node that lacks a set which its peers reach** passed its health check, and its clients retried on their open connections.
+
+| Option | Verdict |
+|---|---|
+| Relay calls and shard streams through a peer | The only one that also helps a client without another node. Not built: it adds a route to every protocol |
+| Fail the health check whenever a set is unreachable | A set that is down would withdraw every node |
+| **Fail it if at least half of 5 peers lack fewer sets** | Some nodes always stay. The node probes again after their answers, because a partition that ended in between withdrew it in a test |
+
+It refuses that set's changes only 3 s later, so that the retry does not arrive before HAProxy has removed it. The AWS CLI finished a master of 1 GB with 4 of a node's 11 links
+broken, and with one link of a cluster of 3 nodes broken.
+
+The first version refused every attempt but the third. A tester showed that the CRT client, which does not number its attempts, then failed after 21 s when it had no other
+node. A request that comes back now waits.

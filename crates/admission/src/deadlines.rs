@@ -26,7 +26,7 @@ pub(crate) const PLAN_INTERVAL: Duration = Duration::from_millis(100);
 pub const STOCK_ATTEMPT_COUNT: u32 = 3;
 /// This many third attempts cost 200 tokens of a retry quota. 16 parts in flight borrow another 160.
 const MAX_THIRD_ATTEMPT_COUNT: u32 = 40;
-const MAX_TRACKED_UPLOADS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+pub(crate) const MAX_TRACKED_UPLOADS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// The weight of a grant in the measured rate falls by a factor of e in this time.
 const RATE_DECAY_TIME: Duration = Duration::from_secs(20);
 /// A plan still meets its deadlines if the bodies take this much longer than the measured rate says.

@@ -85,7 +85,7 @@ pub(crate) struct IsolationWatch {
     monitor: Arc<IsolationMonitor>,
     receiver: watch::Receiver<bool>,
     /// Equal for all attempts of a request.
-    request_hash: u64,
+    pub request_hash: u64,
     /// Whether an earlier attempt has failed during the current isolation.
     pub is_repeated: bool,
 }

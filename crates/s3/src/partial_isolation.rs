@@ -2,10 +2,11 @@
 //!
 //! It fails its health check, and closes each connection after its response. Once load balancers have
 //! noticed that, it refuses the changes that need such a set, so that their retries go to another node.
-//! A last attempt keeps waiting, because refusing it would fail the upload for certain.
+//! It refuses no last attempt, and no request twice: a client that comes back has no other node.
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,8 @@ use barrow_admission::{Refusal, STOCK_ATTEMPT_COUNT};
 use barrow_gateway::Gateway;
 use barrow_protocol::StoreError;
 use barrow_types::SetId;
+use lru::LruCache;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -25,11 +28,23 @@ use crate::request::Request;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The generated HAProxy configuration removes a node after two checks, which are 1 s apart.
 const WITHDRAWAL_DELAY: Duration = Duration::from_secs(3);
+const MAX_REFUSED_REQUESTS: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
-#[derive(Default)]
 pub(crate) struct PartialIsolation {
     is_withdrawn: AtomicBool,
     refused_sets: watch::Sender<BTreeSet<SetId>>,
+    /// The hashes of the requests that were refused during the current isolation.
+    refused_requests: Mutex<LruCache<u64, ()>>,
+}
+
+impl Default for PartialIsolation {
+    fn default() -> Self {
+        Self {
+            is_withdrawn: AtomicBool::default(),
+            refused_sets: watch::Sender::default(),
+            refused_requests: Mutex::new(LruCache::sparse(MAX_REFUSED_REQUESTS)),
+        }
+    }
 }
 
 impl PartialIsolation {
@@ -61,6 +76,8 @@ impl PartialIsolation {
                 if is_noticed {
                     // A client would take these for its retries.
                     slots.close_idle_connections();
+                } else {
+                    self.refused_requests.lock().clear();
                 }
                 self.refused_sets.send_replace(refused_sets);
             }
@@ -75,17 +92,20 @@ impl Request {
         &self,
         connection: Arc<ConnectionState>,
     ) -> impl Future<Output = S3Error> + use<> {
+        let (state, hash) = (self.service.partial_isolation.clone(), self.isolation.request_hash);
         let is_refusable = !self.head.method.is_safe()
             && !self.target.key.is_empty()
-            && self.estimate_attempt_number() < STOCK_ATTEMPT_COUNT;
+            && self.estimate_attempt_number() < STOCK_ATTEMPT_COUNT
+            && !(state.is_withdrawn() && state.refused_requests.lock().contains(&hash));
         let owner = is_refusable.then(|| {
             self.get_gateway().get_last_owner(&self.target, self.get_upload_id().ok()).set.id
         });
-        let mut refused_sets = self.service.partial_isolation.refused_sets.subscribe();
+        let mut refused_sets = state.refused_sets.subscribe();
         async move {
             let Some(set) = owner else { return pending().await };
             let has_started = !refused_sets.borrow().contains(&set);
             _ = refused_sets.wait_for(|sets| sets.contains(&set)).await;
+            state.refused_requests.lock().put(hash, ());
             // No change takes effect before its body has been read.
             match has_started && !connection.has_unread_body.load(Relaxed) {
                 true => StoreError::OutcomeUnknown.into(),

@@ -4,10 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use barrow_types::UploadId;
+use lru::LruCache;
 use tokio::time::Instant;
 
 use super::{DelayPredictor, TARGET_DELAY};
-use crate::deadlines::{DeadlinePlanner, PLAN_INTERVAL, Waiter};
+use crate::deadlines::{DeadlinePlanner, MAX_TRACKED_UPLOADS, PLAN_INTERVAL, Waiter};
 
 /// A body whose deadline is near starts at up to this write delay, as do those ahead of it. With a queue
 /// timeout, that is below the 60 s for which stock clients wait.
@@ -46,6 +48,8 @@ pub(super) struct QueueState {
     reported_at: Instant,
     granted_at: Instant,
     mean_body_bytes: u64,
+    /// The uploads whose clients have a shorter timeout than their gateways know of.
+    short_timeout_uploads: LruCache<UploadId, ()>,
 }
 
 impl QueueState {
@@ -61,6 +65,7 @@ impl QueueState {
             reported_at: now,
             granted_at: now,
             mean_body_bytes: 0,
+            short_timeout_uploads: LruCache::sparse(MAX_TRACKED_UPLOADS),
         }
     }
 
@@ -68,8 +73,12 @@ impl QueueState {
         self.waiting.is_empty() && now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL
     }
 
-    pub fn add_waiter(&mut self, ticket: TicketId, waiter: Waiter, now: Instant) {
+    pub fn add_waiter(&mut self, ticket: TicketId, mut waiter: Waiter, now: Instant) {
         self.planner.advance_time(now, !self.waiting.is_empty());
+        if waiter.upload.is_some_and(|upload| self.short_timeout_uploads.promote(&upload)) {
+            waiter.timeout /= 2;
+            waiter.deadline -= waiter.timeout;
+        }
         self.mean_body_bytes = match self.mean_body_bytes {
             0 => waiter.get_cost_bytes(),
             mean => mean - mean / SIZE_SAMPLE_COUNT + waiter.get_cost_bytes() / SIZE_SAMPLE_COUNT,
@@ -80,7 +89,13 @@ impl QueueState {
 
     pub fn remove_waiter(&mut self, ticket: TicketId, now: Instant) {
         self.planner.advance_time(now, !self.waiting.is_empty());
-        self.waiting.remove(&ticket);
+        // Many HTTP clients give up after 30 s, and would do so in each attempt.
+        if let Some(waiter @ Waiter { upload: Some(upload), .. }) = self.waiting.remove(&ticket)
+            && waiter.deadline - now <= waiter.timeout / 2
+            && !waiter.is_deadline_near(now)
+        {
+            self.short_timeout_uploads.put(upload, ());
+        }
     }
 
     pub fn remove_grant(&mut self, ticket: TicketId) {

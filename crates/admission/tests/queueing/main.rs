@@ -121,6 +121,13 @@ async fn clients_with_short_timeouts_are_not_refused_at_peak() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn newest_uploads_survive_although_their_clients_abandon_parts_after_30_seconds() {
+    let clients = Clients { client_timeout: Duration::from_secs(30), ..Clients::new(24) };
+    let outcome = run_one_group(Scenario::new(clients, 15)).await;
+    assert!(outcome.failed_masters.is_empty() && outcome.parts_by_attempt[2] == 0, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_links_neither_fail_their_masters_nor_leave_the_disks_idle() {
     // A part takes 540 ms at 1 Gbit/s.
     for (node_count, links) in [

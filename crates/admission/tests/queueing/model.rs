@@ -17,7 +17,7 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const PARTS_IN_FLIGHT: usize = 16;
 const PART_SIZE: u64 = 64 << 20;
@@ -37,6 +37,8 @@ pub struct Clients {
     /// The time for which one part occupies a client's link.
     pub transfer_time: Duration,
     pub queue_timeout: Option<Duration>,
+    /// After this long without a permit, the client abandons an attempt. No node knows of it.
+    pub client_timeout: Duration,
     /// Zero for clients without a retry quota.
     pub retry_cost: u32,
     /// If present, each client starts a master this often, whether or not its last one has finished.
@@ -51,6 +53,7 @@ impl Clients {
             parts_per_master: 10_000,
             transfer_time: Duration::ZERO,
             queue_timeout: None,
+            client_timeout: Duration::from_mins(1),
             retry_cost: 5,
             arrival_interval: None,
         }
@@ -194,7 +197,10 @@ impl Client<'_> {
             size: PART_SIZE,
             origin: origin.clone(),
         };
-        let mut decision = node.acquire_permit(request, gate.clone()).await;
+        let acquisition = node.acquire_permit(request, gate.clone());
+        let Ok(mut decision) = timeout(self.group.client_timeout, acquisition).await else {
+            return false;
+        };
         while let Ok(permit) = decision {
             self.outcome.borrow_mut().open_count += 1;
             if set.measure_delay() > permit.get_delay_limit() {

@@ -57,14 +57,16 @@ async fn node_that_alone_cannot_reach_a_set_sends_its_requests_elsewhere() -> Re
     let client = cluster.create_node_client(5).with_options(|options| options.max_attempts = 1)?;
     let upload = client.create_upload(BUCKET, "master").await?;
     let health_request = Request::new(Method::GET, "/_barrow/health");
-    let build_attempt = |header| {
-        client.build_part_request(&upload, 1, "content").with_header("amz-sdk-request", header)
+    let send_attempt = async |number, header| {
+        let request = client.build_part_request(&upload, number, "content");
+        client.send_once(&request.with_header("amz-sdk-request", header)).await?.read_to_end().await
     };
 
     network.set_blocked_links((1..5).map(|peer| (5, peer)));
-    for header in ["attempt=1", "attempt=2"] {
-        let error = client.send(&build_attempt(header)).await.unwrap_err();
-        assert!(error.to_string().contains("try another node"), "{error}");
+    for (number, header) in [(1, "attempt=1"), (2, "attempt=2")] {
+        let response = send_attempt(number, header).await?;
+        let body = String::from_utf8_lossy(&response.body);
+        assert!(response.status == 503 && body.contains("try another node"), "{body}");
     }
     let error = client.send(&health_request).await.unwrap_err();
     assert!(error.to_string().contains("cannot reach a set"), "{error}");
@@ -74,15 +76,19 @@ async fn node_that_alone_cannot_reach_a_set_sends_its_requests_elsewhere() -> Re
     let links = ["broken link: it cannot call node1, node2", "broken link: it cannot call node5"];
     assert!(links.iter().any(|link| status.contains(link)), "{status}");
 
-    let heal_once_last_attempt_waits = async {
-        let result = wait_until("the last attempt waits", || async {
-            Ok(cluster.get_node_metrics(5).await?.sum_values("barrow_admission_queue_depth") == 1.0)
+    let heal_once_both_wait = async {
+        let result = wait_until("a repeated request and a last attempt wait", || async {
+            Ok(cluster.get_node_metrics(5).await?.sum_values("barrow_admission_queue_depth") == 2.0)
         });
         result.await.inspect(|()| network.set_blocked_links([]))
     };
-    let last_attempt = build_attempt("attempt=3");
-    let (part, healed) = tokio::join!(client.send(&last_attempt), heal_once_last_attempt_waits);
-    healed.and(part.map_err(Into::into))?;
+    let (repeated, last_attempt, healed) = tokio::join!(
+        send_attempt(1, "attempt=1"),
+        send_attempt(3, "attempt=3"),
+        heal_once_both_wait
+    );
+    assert_eq!([repeated?.status, last_attempt?.status], [200, 200]);
+    healed?;
     wait_until("the node is healthy", || async { Ok(client.send(&health_request).await.is_ok()) })
         .await
 }

@@ -98,7 +98,14 @@ const PROFILES: &[(&[&str], ClientProfile)] = &[
         &["minio-go"],
         ClientProfile { needs_raw_metadata: true, compares_milliseconds: true, ..UNKNOWN },
     ),
-    (&["aws-sdk-cpp"], ClientProfile { id_reuse: IdReuse::AfterFork, ..UNKNOWN }),
+    (
+        &["aws-sdk-cpp"],
+        ClientProfile {
+            id_reuse: IdReuse::AfterFork,
+            max_queue_time: SHORT_QUEUE_TIMEOUT,
+            ..UNKNOWN
+        },
+    ),
     (&["aws-sdk-dotnet"], UNIQUE_IDS),
     (&["aws-sdk-js"], UNIQUE_IDS),
     (&["aws-sdk-ruby"], UNIQUE_IDS),

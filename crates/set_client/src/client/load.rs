@@ -15,7 +15,10 @@ fn combine_replies(
     slow: MemberSet,
 ) -> SetLoad {
     members.retain(|(_, _, report)| !report.load.is_stalled());
-    members.sort_by_key(|&(member, ..)| (slow.contains(member), member));
+    // Only the member that took a reservation counts it, until the upload's first shard leaves the queue.
+    members.sort_by_key(|&(member, load, _)| {
+        (Reverse(load.uploads.active_count), slow.contains(member), member)
+    });
     let Some(&(counting_member, UploadLoad { uploads, .. }, _)) = members.first() else {
         return SetLoad::default();
     };
