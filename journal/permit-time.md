@@ -43,15 +43,15 @@ the three waiting times before an eviction, and the weights of seniority.
 ## What remains
 
 - Those 16 slow clients still cost 25 points. Their retries reach their deadlines together, share one link, and so hold their permits several times longer than one at a time would.
-- With 32 permits, at most 30 streams run, and 24 of one client. Further ones can time out.
-- Slow senders get at most three quarters of the permits, even on an otherwise idle node.
+- With 32 permits, at most 30 streams run, and 28 of one client. The last 4 of those start only shortly before their timeout.
+- Other slow bodies get at most three quarters of the permits, even on an otherwise idle node.
 
 ## Changed tests
 
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `client_above_the_minimum_rate_keeps_only_its_share_of_the_permits` | The client first sends one fast body | An unknown client now gets only 3 of the 4 permits. The fast body restores the state in which it holds all, and the assertions are unchanged |
-| The model's tests | The model runs the set's queue, and has links and retry quotas | The workloads and limits are the same. The one with 118 s expected a failure, and now requires that exactly one of the first 8 masters fails |
-| The scheduler's tests of delay limits, and `waiting.rs` | Replaced by `set_queue.rs` | They tested the prediction, which is gone |
-| The scheduler's tests of shares | They expect 24 unevictable bodies of a client instead of 28, and one permit for a third source of copies instead of none | `slow_streams_of_many_clients_leave_a_permit` expected a failure, and now passes |
-| `slow_client_gets_free_permits_beyond_its_share_until_another_client_waits` and one similar test | Removed with their rule | `slow_upload_exceeds_its_share_only_with_a_last_attempt` and the exemption of small bodies cover the failures that the rule had fixed |
+| The model's tests | The model runs the set's queue, and has links and retry quotas | The workloads and limits are the same. The clients' timeout of 60 s was lost at first, and a review restored it. The one with 118 s expected a failure, and now requires that exactly one of the first 8 masters fails |
+| The scheduler's tests of delay limits, and `waiting.rs` | Replaced by `set_queue.rs` | They tested the prediction, which is gone. The tests of the shared timer and of a requeued request's rank are restored |
+| The scheduler's tests of shares | Unevictable bodies get the last 4 of their 28 permits near their deadline, a new upload gets its second permit after a fast body, and they expect one permit for a third source of copies instead of none | `slow_streams_of_many_clients_leave_a_permit` expected a failure, and now passes |
+| `slow_client_gets_free_permits_beyond_its_share_until_another_client_waits` and one similar test | Removed with their rule | `slow_upload_exceeds_its_share_only_with_a_last_attempt` and the exemption of small bodies cover part of it. A tester showed that 27 streams of one client then failed beside free permits, which `unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies` now covers |

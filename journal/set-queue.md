@@ -30,6 +30,7 @@ Both are commits on main. The second removes the first.
 | **Each body reports what it found at Open** | Two calls per part. The host runs the write path's own `predict_delay` on the report, so which disks pace a part is decided in one place |
 
 Without grants there are no reports. So after 2 s without either, one body goes as a probe, and its Open refuses it if the delay is still long.
+The first probes come sooner, from 0.25 s, because fast disks that had written nothing yet idled for about 2 s after their first 5 parts. That gain is not measured.
 
 **Calls, not streams.** A stream per gateway and set would be 6,264 connections at 174 sets and 36 gateways, each with heartbeats. A call that is
 answered at the grant uses the existing connection. Any reply of the host's node shows that it is alive, so a probe is needed only between nodes that have no

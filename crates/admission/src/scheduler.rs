@@ -303,7 +303,8 @@ impl Scheduler {
         PermitCounts::new(self.limits.permits, holders)
     }
 
-    fn describe_waiter(&self, Entry { request, waiter, .. }: &Entry, now: Instant) -> Demand {
+    fn describe_waiter(&self, entry: &Entry, now: Instant) -> Demand {
+        let Entry { request, waiter, .. } = entry;
         let sender = Sender::from_request(request);
         let speed = match (sender, self.senders.get_speed(sender, now)) {
             // Programs of different speeds can share the id of a client.
@@ -318,6 +319,9 @@ impl Scheduler {
             speed,
             may_be_slow: !is_proven && request.size > MAX_SMALL_BODY_SIZE,
             can_be_retried: waiter.can_be_retried(),
+            is_about_to_fail: !waiter.can_be_retried()
+                && waiter.is_deadline_near(now)
+                && !self.is_below_minimum_rate(entry, now),
         }
     }
 

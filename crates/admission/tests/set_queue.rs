@@ -6,7 +6,7 @@ use std::time::Duration;
 use barrow_admission::{DelayPredictor, SetQueue, TARGET_DELAY, Waiter};
 use barrow_types::UploadId;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 const TIMEOUT: Duration = Duration::from_secs(50);
 const BODY_SIZE: u64 = 1 << 30;
@@ -35,40 +35,63 @@ async fn measure_waits(queue: &SetQueue, waiters: &[Waiter], report: DelayPredic
 
 #[tokio::test(start_paused = true)]
 async fn unused_grants_count_in_the_delay_until_they_expire() {
-    let waiters = [create_waiter(1, TIMEOUT); 8];
+    let waiters = [create_waiter(1, TIMEOUT); 10];
     let waits = measure_waits(&SetQueue::default(), &waiters, create_report(|_| 0)).await;
-    // Two bodies go earlier as probes.
-    assert_eq!(waits, [0, 0, 0, 0, 0, 20, 40, 45]);
+    // Four bodies go earlier as probes, at growing intervals.
+    assert_eq!(waits, [0, 0, 0, 0, 0, 3, 8, 18, 38, 45]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn report_replaces_the_grant_of_its_body() {
     let (queue, waiters) = (SetQueue::default(), [create_waiter(1, TIMEOUT); 2]);
     let report_delay = async {
-        sleep(Duration::from_millis(250)).await;
-        queue.finish_ticket(0, Some(create_report(|_| 5)));
+        sleep(Duration::from_millis(150)).await;
+        queue.finish_ticket(0, Some(create_report(|_| 4)));
     };
     let (waits, ()) =
         tokio::join!(measure_waits(&queue, &waiters, create_report(|_| 4)), report_delay);
-    assert_eq!(waits, [0, 8]);
+    assert_eq!(waits, [0, 1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn long_delay_is_measured_again_by_one_body_that_the_disks_may_refuse() {
     let (queue, start) = (SetQueue::default(), Instant::now());
     let grant = queue.wait_for_grant(0, create_waiter(1, TIMEOUT), create_report(|_| 600)).await;
-    assert_eq!((grant, start.elapsed().as_secs()), (Some(TARGET_DELAY), 2));
+    assert_eq!((grant, start.elapsed().as_millis()), (Some(TARGET_DELAY), 300));
 }
 
 #[tokio::test(start_paused = true)]
 async fn upload_that_waits_for_a_slow_disk_does_not_block_others() {
     let waiters = [1, 2].map(|nonce| create_waiter(nonce, TIMEOUT));
     let report = create_report(|nonce| if nonce == 1 { 600 } else { 0 });
-    assert_eq!(measure_waits(&SetQueue::default(), &waiters, report).await, [20, 0]);
+    assert_eq!(measure_waits(&SetQueue::default(), &waiters, report).await, [3, 0]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn body_with_a_near_deadline_starts_at_a_longer_delay() {
     let waiters = [TIMEOUT, Duration::from_secs(1)].map(|timeout| create_waiter(1, timeout));
-    assert_eq!(measure_waits(&SetQueue::default(), &waiters, create_report(|_| 7)).await, [21, 1]);
+    assert_eq!(measure_waits(&SetQueue::default(), &waiters, create_report(|_| 7)).await, [4, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn capacity_is_noticed_while_bodies_time_out_in_quick_succession() {
+    let (queue, ready_at) =
+        (&SetQueue::default(), Instant::now() + TIMEOUT + Duration::from_millis(500));
+    let report: &DelayPredictor =
+        &(Arc::new(move |_, _| Duration::from_hours((Instant::now() < ready_at).into()))
+            as DelayPredictor);
+    let starts = join_all((0..100).map(|index| async move {
+        sleep(Duration::from_millis(50) * index).await;
+        let waiter = create_waiter(index.into(), TIMEOUT);
+        // The disks refuse each probe, whose body then waits again.
+        let wait_for_start = async {
+            while Instant::now() < ready_at {
+                queue.wait_for_grant(index.into(), waiter, report.clone()).await;
+            }
+        };
+        timeout_at(waiter.deadline, wait_for_start).await.is_ok()
+    }))
+    .await;
+    // The deadline of body 10 is `ready_at`, and the next plan is due 100 ms later at most.
+    assert_eq!((&starts[..10], &starts[13..]), (&[false; 10][..], &[true; 87][..]));
 }

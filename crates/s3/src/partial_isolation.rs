@@ -93,10 +93,11 @@ impl Request {
         connection: Arc<ConnectionState>,
     ) -> impl Future<Output = S3Error> + use<> {
         let (state, hash) = (self.service.partial_isolation.clone(), self.isolation.request_hash);
+        let is_repeated = state.is_withdrawn() && state.refused_requests.lock().contains(&hash);
         let is_refusable = !self.head.method.is_safe()
             && !self.target.key.is_empty()
             && self.estimate_attempt_number() < STOCK_ATTEMPT_COUNT
-            && !(state.is_withdrawn() && state.refused_requests.lock().contains(&hash));
+            && !is_repeated;
         let owner = is_refusable.then(|| {
             self.get_gateway().get_last_owner(&self.target, self.get_upload_id().ok()).set.id
         });

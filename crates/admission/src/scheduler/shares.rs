@@ -20,6 +20,8 @@ pub(super) struct Demand {
     /// Whether the body may take long to arrive: it is not small, and its sender has not proved fast.
     pub may_be_slow: bool,
     pub can_be_retried: bool,
+    /// Whether the request is about to fail for good, although its sender keeps the minimum rate.
+    pub is_about_to_fail: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,14 +88,18 @@ impl PermitCounts {
     }
 
     /// Beyond the share of possibly slow bodies, a sender gets one permit to prove its speed or to
-    /// save its upload. The last sixteenth goes only to bodies that can be evicted.
+    /// save its upload, and the share grows by an eighth for bodies that would otherwise fail. The last
+    /// sixteenth goes only to bodies that can be evicted.
     fn is_within_slow_shares(&self, demand: Demand) -> bool {
         let deserves_trial = demand.speed < BodySpeed::Slow
             || demand.speed == BodySpeed::Slow && !demand.can_be_retried;
         let has_body = self.counts.get_count(Share::PossiblySlowOf(demand.sender)) > 0;
         let unevictable_limit = self.permit_count - self.permit_count / 16;
-        (self.counts.get_count(Share::PossiblySlow) < self.get_slow_limit()
-            || deserves_trial && !has_body)
+        let slow_limit = match demand.is_about_to_fail {
+            true => self.permit_count - self.permit_count / 8,
+            false => self.get_slow_limit(),
+        };
+        (self.counts.get_count(Share::PossiblySlow) < slow_limit || deserves_trial && !has_body)
             && (demand.can_be_retried
                 || self.counts.get_count(Share::Unevictable) < unevictable_limit)
     }

@@ -264,19 +264,50 @@ fn slow_sender_evicts_only_bodies_below_the_minimum_rate() {
 }
 
 #[test]
-fn unevictable_bodies_of_one_client_leave_permits_to_other_senders_and_small_bodies() {
-    for (may_be_stream, attempt) in [(true, 1), (false, 3)] {
+fn unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies() {
+    for (may_be_stream, attempt, client_count) in [(true, 1, 1), (true, 1, 2), (false, 3, 1)] {
         let mut fixture = Fixture::new(32, 64);
-        let mut submit_puts = |count, client_id, size| {
-            let tickets = fixture.submit_requests(count, |it| {
+        let submit_puts = |fixture: &mut Fixture, count, client_id, size| {
+            fixture.submit_requests(count, |it| {
                 (it.part, it.attempt, it.size) = (None, attempt, size);
                 (it.origin.client_id, it.origin.may_be_stream) = (client_id, may_be_stream);
-            });
-            fixture.count_granted(&tickets)
+            })
         };
-        assert_eq!(submit_puts(40, 0, 20 << 20), 24);
-        assert_eq!([submit_puts(1, 0, 5), submit_puts(2, 9, 20 << 20)], [1, 1]);
+        let submit_large = |id| submit_puts(&mut fixture, 40 / client_count, id, 20 << 20);
+        let large = Vec::from_iter((0..client_count).flat_map(submit_large));
+        assert_eq!(fixture.count_granted(&large), 24);
+        fixture.advance_time(TIMEOUT - Duration::from_secs(5));
+        assert_eq!(fixture.count_granted(&large), 28);
+
+        let others = [(1, 0, 5), (2, 9, 20 << 20)]
+            .map(|(count, client_id, size)| submit_puts(&mut fixture, count, client_id, size));
+        assert_eq!(others.map(|tickets| fixture.count_granted(&tickets)), [1, 1]);
+        fixture.set_speeds(BodySpeed::Slow);
+        assert_eq!(count_granted_parts(&mut fixture), 2);
     }
+}
+
+/// Submits 8 parts of an upload whose bodies arrive at once, and returns how many get a permit.
+fn count_granted_parts(fixture: &mut Fixture) -> usize {
+    let parts: [Ticket; 8] = fixture.submit_parts(0, 1);
+    fixture.scheduler.granted[&parts[0]].request.origin.progress.set_speed(BodySpeed::Fast);
+    fixture.advance_time(PLAN_INTERVAL);
+    fixture.count_granted(&parts)
+}
+
+#[test]
+fn requeued_request_frees_its_permit_and_keeps_its_rank() {
+    let mut fixture = Fixture::new(1, 8);
+    let [first, second, third] = fixture.submit_parts(0, 1);
+    assert_eq!(fixture.get_decision(first), Some(Ok(())));
+    fixture.decisions.clear();
+    let entry = fixture.scheduler.remove_request(first, fixture.now).unwrap();
+    fixture.scheduler.add_waiter(first, entry, false, fixture.now);
+    assert_eq!([first, second].map(|ticket| fixture.get_decision(ticket)), [None, Some(Ok(()))]);
+    fixture.advance_time(Duration::from_millis(500));
+    fixture.scheduler.record_set_grant(first, fixture.now);
+    fixture.remove_request(second);
+    assert_eq!([first, third].map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None]);
 }
 
 #[test]

@@ -80,9 +80,7 @@ impl SetQueue {
                 queue: QueueState::new(last_known_delay.clone(), now),
                 senders: BTreeMap::new(),
             });
-            if state.queue.is_idle(now) {
-                state.queue.record_report(last_known_delay, now);
-            }
+            state.queue.restart_if_idle(last_known_delay, now);
             state.senders.insert(ticket, sender);
             state.queue.add_waiter(ticket, waiter, now);
             state.publish_grants();

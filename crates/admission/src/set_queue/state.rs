@@ -25,6 +25,9 @@ const MIN_TARGET_DELAY: Duration = Duration::from_secs(1);
 const EQUAL_SHARE_PART_COUNT: u64 = 256;
 /// Without a grant or a report for this long, one body goes to measure the delay again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// After an idle time the interval doubles from this, because disks that have written nothing yet
+/// report a far too long delay.
+const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Uploads differ in their delay only if they wait for different slow disks, so few are tried.
 const MAX_SKIPPED_BODY_COUNT: usize = 32;
 /// The weight of the newest body in the moving average of sizes is one in this many.
@@ -47,6 +50,7 @@ pub(super) struct QueueState {
     predict_delay: DelayPredictor,
     reported_at: Instant,
     granted_at: Instant,
+    probe_interval: Duration,
     mean_body_bytes: u64,
     /// The uploads whose clients have a shorter timeout than their gateways know of.
     short_timeout_uploads: LruCache<UploadId, ()>,
@@ -64,13 +68,19 @@ impl QueueState {
             predict_delay,
             reported_at: now,
             granted_at: now,
+            probe_interval: FIRST_PROBE_INTERVAL,
             mean_body_bytes: 0,
             short_timeout_uploads: LruCache::sparse(MAX_TRACKED_UPLOADS),
         }
     }
 
-    pub fn is_idle(&self, now: Instant) -> bool {
-        self.waiting.is_empty() && now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL
+    /// If the queue has been idle, starts again from `last_known_delay`.
+    pub fn restart_if_idle(&mut self, last_known_delay: DelayPredictor, now: Instant) {
+        if self.waiting.is_empty() && now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL
+        {
+            self.record_report(last_known_delay, now);
+            self.probe_interval = FIRST_PROBE_INTERVAL;
+        }
     }
 
     pub fn add_waiter(&mut self, ticket: TicketId, mut waiter: Waiter, now: Instant) {
@@ -127,7 +137,8 @@ impl QueueState {
                 if self.estimate_delay(&waiter, granted_bytes, now) <= delay_limit {
                     grants.push((ticket, MAX_CONFIRMED_DELAY));
                     self.planner.record_grant(&waiter, self.waiting.len() > 1);
-                } else if now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL {
+                } else if now >= self.reported_at.max(self.granted_at) + self.probe_interval {
+                    self.probe_interval = PROBE_INTERVAL.min(self.probe_interval * 2);
                     grants.push((ticket, delay_limit));
                 } else {
                     index += 1;

@@ -37,7 +37,7 @@ pub struct Clients {
     /// The time for which one part occupies a client's link.
     pub transfer_time: Duration,
     pub queue_timeout: Option<Duration>,
-    /// After this long without a permit, the client abandons an attempt. No node knows of it.
+    /// After this long without an answer, the client abandons an attempt. No node knows of it.
     pub client_timeout: Duration,
     /// Zero for clients without a retry quota.
     pub retry_cost: u32,
@@ -197,10 +197,7 @@ impl Client<'_> {
             size: PART_SIZE,
             origin: origin.clone(),
         };
-        let acquisition = node.acquire_permit(request, gate.clone());
-        let Ok(mut decision) = timeout(self.group.client_timeout, acquisition).await else {
-            return false;
-        };
+        let mut decision = node.acquire_permit(request, gate.clone()).await;
         while let Ok(permit) = decision {
             self.outcome.borrow_mut().open_count += 1;
             if set.measure_delay() > permit.get_delay_limit() {
@@ -233,7 +230,10 @@ impl Client<'_> {
                 let backoff_ms = self.model.rng.borrow_mut().u64(..250 << attempt);
                 sleep(Duration::from_millis(backoff_ms)).await;
             }
-            if self.send_attempt(part, attempt).await {
+            // The timeout of a client with a link does not run while it sends.
+            let has_link = !self.group.transfer_time.is_zero();
+            let limit = if has_link { Duration::from_hours(1) } else { self.group.client_timeout };
+            if timeout(limit, self.send_attempt(part, attempt)).await == Ok(true) {
                 let refund = if attempt > 1 { self.group.retry_cost } else { 1 };
                 tokens.set(RETRY_QUOTA.min(tokens.get() + refund));
                 self.outcome.borrow_mut().parts_by_attempt[attempt as usize - 1] += 1;
