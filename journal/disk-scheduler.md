@@ -228,4 +228,6 @@ ninth fastest disk. We did not trace the slowest.
 5. **Aged cold reads** had 1.7 seeks per shard, where one disk alone has 1.0. That run preceded the quicker start of large windows. The read probe also interrupts a shard every 4 s.
 6. **A round of repair** waits for its last commit before the next starts. We estimate that at 5 of 45 s at saturation.
 7. **The window of running jobs** is 4 MiB at any speed, so on a device of 2 MB/s every read waits 2 s behind it.
-8. The comparison with Ceph and MinIO was not repeated, and most figures of the second round are single runs without 0.4.0 beside them.
+8. **One `aws s3 cp` with parts of 8 MiB** fell from 158 to about 135 MB/s across the new size of groups and two unrelated changes. It is not bisected.
+9. ext4 and a device whose fsync is pure latency were not measured again in the second round.
+10. The comparison with Ceph and MinIO was not repeated, and most figures of the second round are single runs without 0.4.0 beside them.
