@@ -75,15 +75,44 @@ the map's format and digest are unchanged.
 The target copies shard files while it has no label, and then opens as a blank disk that reuses them. Keeping the source's incarnation would
 save one change of each object's record. It would also need proof that the copy is complete, while the source goes on writing. The blank disk needs no new rule.
 
-One run of a debug build on 8 cores, with 12 idle disks modelled at 180 MB/s and 10 ms per fsync, and 4 masters of 1 GiB in parts of 64 MiB:
+### Where the time goes
 
-| Filling 537 MB | Rate | Target |
-|---|---|---|
-| Drain | 134 MB/s | 175 MB/s |
-| Takeover from a dead disk | 48 MB/s | 72 MB/s |
+`tools/rig/drain.py` drains about 2 GB of 8 MiB shards, on modelled SATA disks at half speed, with the optimized debug build. Rates are those of a
+full-speed disk. The limit is the media rate of 200 MB/s. With one short seek and half a revolution for each shard, it is 179 MB/s.
 
-Both miss. The runs lasted only 4 and 11 s, and neither cause is known. A guess for the drain is that its 8 concurrent shards fall into step with the
-target's fsync groups, so that the source waits. More concurrency costs up to 12 MiB for each shard and drained disk. Ingest during a drain was not measured.
+| Change | MB/s | Source: transfer, positioning, idle | Seeks per shard | Target: transfer, idle | Shards per commit |
+|---|---|---|---|---|---|
+| Before | 137 | 75%, 22%, 4% | 8.8 | 69%, 11% | 3.0 |
+| The source's scheduler knows the size of each read; 256 MiB in flight instead of 8 shards | 166, 166 | 84%, 15%, 1% | 1.5 to 1.9 | 81%, 1% | 5.0 |
+| The next read starts before the previous one ends | 167 | 87%, 12%, 1% | 1.5 | 84%, 1% | 5.6 |
+| Shards are read in the order of their inodes | 177, 168 | 86 to 91%, 5 to 6%, 3 to 7% | 1.0 to 1.3 | 85 to 88%, 1 to 2% | 8.0 to 9.4 |
+| 384 MiB in flight, after other changes of the scheduler | 173.4, 176.4, 176.9; on shared cores 172.3, 174.8, 176.3 | 86 to 95%, 4 to 11%, 1 to 5% | 0.6 to 2.5 | 86 to 91%, 1 to 2% | 8 to 12 |
+
+The first guess had been the target's fsync groups. The larger cause was on the source: its reads went through the path of salvage, which declared no size.
+The scheduler therefore ran 8 at once, and the drive alternated between them.
+
+A trace then showed that the shards of all uploads lie back to back in the order of their arrival, while the drain read one upload after another. A directory
+listing has the inode numbers for free, and they follow that order. Modification times would be exact, but need a read of each inode, which takes minutes on a
+saturated disk. Sorting a whole disk would take about 250 MB for each drain, so 32 uploads are sorted together, in the order of their creation. The rig's disk
+is new. On one with many deletions, inodes and blocks agree less, which was not measured.
+
+What stands in the way now is the target, which positions for 8 to 12% of its time. It commits about 10 shards together, in several directories.
+
+At the brief's peak, the source gave 48 MB/s before and 64 MB/s after the first two changes, and ingest kept its rate in both runs. That is less than the 78 MB/s which
+the disk then receives, so a drain gains on its source only below the peak. It commits once its passes stop shrinking, and the target fetches the rest.
+
+### A very slow source
+
+A rebuild reads 8 times as much as a copy, so it is faster from about an eighth of the peers' rate down.
+
+| Option | Outcome |
+|---|---|
+| The target rebuilds before the commit, which keeps 12 holders | Not built. Rebuilds address members, and the list of files would still come from the slow disk |
+| Commit once the source's read rate is below that eighth | Passed with a cap on bandwidth, but never fired on a modelled disk at 1/200 speed. Its listings timed out, so it read no shard and had no rate |
+| The same, or once a pass ends with a timeout, for 20 s | Chosen. 2.2 GB took 117 s, where the copy would need over an hour |
+
+After the commit, the target still prefers the vacated disk. It used to stop that for 20 s after each slow copy, and to wait for the next one. Now a claim is granted
+as soon as any read has taken 2 s, and the rebuild competes with the copy. That replaced a rate and a timer by one threshold.
 
 ## Adding and removing single nodes
 
@@ -146,7 +175,7 @@ A cluster of 4 racks with 3 disks of each set in each cannot grow by one node in
 
 ## Tests
 
-- 20 cluster tests in `spares`, 6 scheduled simulations, and a final phase of the random seeds in which disks and nodes die under faults and drains.
+- The cluster tests in `spares`, the scheduled simulations in `moves.rs` and `move_steps.rs`, and a final phase of the random seeds in which disks and nodes die under faults and drains.
 - `choose_survivors` in the simulation asserted that a set is spread evenly over its nodes, which a move can end. It now takes the first 8 disks
   after sorting by the chosen nodes, which is the same choice for an even spread.
 - Two older scheduled tests depend on their seeds, and failed when the mover changed the schedule. Neither was edited.
@@ -159,13 +188,67 @@ A cluster of 4 racks with 3 disks of each set in each cannot grow by one node in
 A reset counts a disk from `--from` only if its start has the member's latest epoch. Start numbers alone almost suffice, but the target catches up
 from 8 peers, so exactly 3 others can miss its start. With the vacated disk, they would be the 4 databases that a reset trusts.
 
+### Failing seeds
+
+All were defects of the simulation's phase of moves. Two binaries were rebuilt at the failing commits to see that.
+
+| Seed | Symptom | Cause | Change of the check |
+|---|---|---|---|
+| 560027 | A member had leaked the files of expired versions | Its drive died 0.3 s before the check suspended the spares. Status did not show that yet, so the dead drive stayed a member | It also waits until no member's drive is dead |
+| 600173, 600547, and probably 560223 | A listing failed until the timeout | A fault had interrupted a client between DeleteBucket and CreateBucket, so `NoSuchBucket` was right | It creates the bucket first, as the check of convergence does |
+| 41022, and probably 600490 | The limit of 180 s of real time. They first seemed merely heavy, but 139 simulated seconds had cost only 5 CPU seconds | A check read the cluster records through the gateway of a destroyed node, and waited for ever | `choose_node` omits destroyed nodes |
+| 2000000039 | A node had not learned of a created set | It was destroyed | That node is exempt |
+| 2000001013 | A vacated disk was never erased | An unacknowledged part in the format of 0.2.0 had 7 shards. Such a part passes for a lost one, so its set was at risk and rightly kept the disk | The operator aborts that upload, with the checks that convergence applies to it |
+
+None of these removes a check of the product. `move_steps.rs` injects 4 faults at each of 9 steps, and found a real defect: a node that had just started
+did not know the cluster version yet, and reported an empty move record as current. `create-sets --wait` and `drain --wait` could have ended wrongly.
+
+## Leads of the independent test
+
+| Lead | Change |
+|---|---|
+| A vacated disk that cannot write its label votes again | The node's state directory has the moves. They are ignored after a later reset, which may have lost some |
+| A delayed survey brings an earlier record, and a target erases days of copying | The target reads the record from set 0 before it erases. No test |
+| `drain` commits without a copy if the disk is opening, or only its own node is cut off | An opening disk is drained normally, and other nodes must confirm a silence. No test |
+| A spare that is barely large enough fills up, and its set stays at 11 holders | A full disk that is smaller than its peers is drained to a larger spare |
+
+The alert `BarrowSparesLow` waited for a day, because drains hold spares for hours. A bad batch can use the other half in that time, so it now counts
+reserved spares as present, and waits for 15 minutes.
+
+## The dependence on set 0
+
+It remains. With exactly 8 disks, set 0 could let a spare catch up, but cannot decide that move or any other.
+
+| Option | Why not |
+|---|---|
+| Set 0 decides its own moves with 8 votes | Two such quorums share only 4 disks, which may all roll back. Two spares could then get one member in one epoch |
+| Another set decides the moves of set 0 | Both would take spares and number epochs without seeing each other |
+| Paxos over the registers of 3 sets | Safe, but it needs a reconfiguration when a cluster reaches 3 sets, and a reset would erase an acceptor's promises |
+
+The case needs 4 disks of set 0 out of service before any is replaced, such as a rack and one disk. A replacement in the bay still works then. To make it rarer,
+set 0 may take the last spares after the death of a node.
+
+## The targets
+
+Clusters have 12 nodes on one machine. "boto3" is a client with 3 attempts that uploads and verifies masters of 20 MiB throughout. Those were single runs.
+
+| Check | Target | Measured |
+|---|---|---|
+| A disk dies | 12 holders without a command | Yes, under load, in `spare_replaces_a_dead_disk_and_is_one_of_eight_survivors` |
+| A node dies | The same. Its sets refill in parallel, each at 40% of a disk's rate | 4 sets at once, at 88 to 96% of disks capped at 5 MB/s without seeks, beside boto3. For hard disks, see the refill in `docs/performance/hard-disks.md` |
+| Draining an idle modelled hard disk | 175 MB/s | 172 to 177 MB/s, and 3 of 6 runs miss it. It was 137 |
+| The same at the brief's peak | Ingest keeps 95% | All of the offered rate, with the drain at 64 MB/s, in one run before the sorting by inodes |
+| A rack is cut off for longer than the delay | No spare is used | None, with 3 nodes paused for 5 delays beside boto3. A cluster test and a simulation cut their links |
+| All nodes are replaced by larger ones | No master fails, status exits with 0, the space is usable | 12 replacements beside boto3: 0 of 71 masters failed, 12 exits with 0, and 4 times the space. The key of a full set takes a larger master in `key_of_a_full_set_gets_the_space_of_larger_nodes` |
+| One node joins 12 | A new set, one disk of each set per node | 13 sets on 12 nodes each, after 11 moves. 0 of 14 masters of boto3 failed |
+| 14 days with dying disks | No loss, and an early alert | In the simulation, with days of 2 minutes: 19 of 24 spares used, no loss, and the alert's condition with 11 left |
+| A fault at each step | Every promise holds, and 8 disks serve | 36 scheduled cases pass, each with a read from 8 disks. Random seeds add other faults |
+| A rolling upgrade from 0.4.0 | | `drain` and `create-sets` are refused during it, and work after it, under load |
+
 ## Left to do
 
-- `create-sets`: members move to surplus spares, and the freed disks form a new set. The planner rates fits already, but
-  a set's first disks must come from a record and not from an expansion's nodes.
 - The target decodes all missing shards itself, and so reads 8 bytes for each that it writes, over one link.
-- A vacated disk that is read-only cannot store its move. The node's state file could, as it does for retirements.
-- The drain of a very slow disk copies at that disk's speed. It should commit and rebuild once that is faster.
-- Moves need 9 disks of set 0. If it has exactly 8, only a replacement in the bay helps.
 - An open upload's parts cannot be restored from a vacated disk, which is why they block a move.
+- A lost object or upload keeps the vacated disks of its set until it is deleted, and so delays `create-sets`.
+- If set 0 is lost in the moment between the proposal of a created set and its moves, the reset can keep that proposal. Nodes then join only after another `create-sets`.
 - A starting node that reaches no peer adopts the moves in its labels. A label from a generation that the cluster has since forgotten could then spread outdated ones.

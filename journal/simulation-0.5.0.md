@@ -57,8 +57,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 540008 | A second reset counted 3 old databases instead of 4 | Probably old drives of the first loss, which the simulated operator had left at a reused path | Unique paths. Not confirmed with this seed |
 | 540069 | Status was degraded without any fault | A disk is unchecked from a failed read until its check, and status did not wait for that. Which read had failed is unknown; a missing file suffices | A node waits up to 0.5 s for such checks before it reports. A read that fails during this wait can still cause the false alarm |
 | 550152, 550248 | A node panicked in status | The rating of a spare indexed a node of a later expansion | Already fixed in 0b433c3e. Not confirmed with these seeds |
-| 560027 | Member 7 of set 0 still had the files of expired versions at the timeout | **Open.** A spare of node 7 had failed repeatedly just before | None |
-| 560223 | After the check of moves, with drives that were briefly full, a listing failed until the timeout | **Open** | None |
+| 560027 | Member 7 of set 0 still had the files of expired versions at the timeout | The check was wrong. That member's drive died 0.3 s before the check suspended the spares, so it kept its member | [The check waits for the takeover](moves.md#failing-seeds) |
+| 560223 | After the check of moves, with drives that were briefly full, a listing failed until the timeout | Probably a bucket that a client had deleted, as in two later seeds with this symptom | [The check creates it](moves.md#failing-seeds) |
 
 | Commit | Seeds | Failed |
 |---|---|---|
