@@ -20,6 +20,35 @@ Both are commits on main. The second removes the first.
 | "Cut the waste of predicted admission" | Each gateway still predicts. It pings one member instead of 12, no longer assumes that a reported delay has shrunk, and lets older uploads go first until 80% of the timeout |
 | "Queue the bodies of a set on one node, and share permits by time" | One node decides for the set |
 
+These are single runs of debug builds on 12 nodes with capped disks. The queue's open-loop runs had 8 quiet cores; all others shared a machine with a load average of 100 to 250.
+Under more load the open-loop client itself starves, and both designs then gave 0 to 4% at 4 times the capacity.
+
+| Workload | Before | Prediction less its waste | Queue |
+|---|---|---|---|
+| Masters arrive at 2 and 4 times the capacity: share in completed masters | 41%, 12% | 86%, 82% | 86%, 82% |
+| 8 boto3 clients, 90 s in flight, 15 minutes: third attempts | 0 | Not run | 0 of 1,264 |
+| The same with 118 s, 26 minutes | The first fails after 102 parts | 7 of 8 fail, after about 100 parts each; 55% in the survivor | 2 of 8 fail, after 156 s; 94% in the others |
+| 24 nodes and 8 sets at peak: calls, Opens per part; new connections per node | | 124, 1.00, 0.9/s | 126, 1.00, 0.9 to 2.5/s |
+| PutObject of 1 kB at peak, median | 3.2 s | Not run | 0.03 and 0.05 s |
+| Links of 1, 10 and 100 Gbit/s | 100%, none fails | Not run | 99%, none fails |
+| 5 slow clients and 4 fast ones on one node | 100%, 2 masters fail | Not run | 100%, none fails |
+
+**The queue is kept for the third row.** Most of the gain in the first row comes from the order alone, and permits limited the fourth, so that neither design polled there. The bound at 118 s
+requires one failure. An earlier build had exactly one, after 911 s, where that run ended. The two early failures probably come from the cold start, in which the disks take 60 s of parts at once.
+
+With 19 other uploads and 20 s in flight, real pyarrow finished 240 MiB in 78 s, and a client that imitates the SDK for Rust had no part refused. A rolling upgrade from 0.4.0 under 24 clients failed no
+master, and only the connections to stopped nodes were retried.
+
+The headline benchmark is unchanged. These are three alternating runs of release builds on a quiet machine, in percent of the roofline:
+
+| | `long` | `healthy` | `degraded` | `moving-slow` |
+|---|---|---|---|---|
+| Before | 93.3, 93.7, 92.4 | 85.5, 85.6, 89.8 | 74.3, 76.0, 77.1 | 85.3, 83.7, 83.8 |
+| Queue | 92.4, 94.5, 92.5 | 88.3, 86.8, 87.0 | 77.6, 74.5, 77.8 | 85.5, 84.5, 86.3 |
+
+The disks are the limit there: they transfer shards for 78 to 94% of the time, and the CPUs are 38 to 48% idle. At peak a part waits for its grant for the rest of the time that all parts in flight
+take, and then for 4.5 s at the disks. The slowest 1% are the parts of the uploads beyond the oldest 256 parts, which wait for 44 s by design.
+
 ## How the queue learns the delay
 
 | Option | Outcome |
