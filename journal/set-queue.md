@@ -106,6 +106,9 @@ With 110, 118, 130 and 145 s in flight, 0, 1, 2 and 3 of 8 masters fail, which i
 - **Starting the newest uploads shortly before 50 s** failed clients that give up sooner. Real pyarrow did not finish beside 19 other uploads, and in the model 21 masters of clients with a
   timeout of 30 s failed at an ordinary peak. The SDK for C++ now has a timeout of 25 s, and the queue halves that of any upload whose client abandons a part late.
 
+- **The disks confirmed any grant up to a delay of 8.5 s.** On a loaded machine a test then twice saw 9 or 10 bodies in flight, where it allows 8. By reading, the queue assumes that the disks have worked since a
+  report, although late bodies left them idle. The limit is now 5.5 s, as it was for first attempts. The failure did not reproduce on demand, and the benchmark above ran before this change.
+
 ## What remains
 
 - **Keeping uploads alive has its price.** With parts of 72 ms and arrivals at 4 times the capacity for 10 minutes, the waiting parts reach 100 s. No master fails, but then nearly all capacity goes

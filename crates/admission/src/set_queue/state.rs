@@ -14,8 +14,9 @@ use crate::deadlines::{DeadlinePlanner, MAX_TRACKED_UPLOADS, PLAN_INTERVAL, Wait
 /// A body whose deadline is near starts at up to this write delay, as do those ahead of it. With a queue
 /// timeout, that is below the 60 s for which stock clients wait.
 const NEAR_DEADLINE_DELAY: Duration = Duration::from_millis(7500);
-/// The disks refuse a granted body only above this delay, which takes a second queue or a new fault.
-const MAX_CONFIRMED_DELAY: Duration = Duration::from_millis(8500);
+/// The disks refuse a granted body if its delay is this much longer than the queue allows. The queue's
+/// estimate is too short if the disks have idled for late bodies, or if there is a second queue.
+const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
 /// With small parts, the target is the time for this many. The disks serve their queues in order, so
 /// more would spread the set's rate over so many uploads that few of them finish.
 const MAX_STARTED_BODY_COUNT: u64 = 128;
@@ -135,7 +136,7 @@ impl QueueState {
                 let delay_limit =
                     if self.hurried.contains(&ticket) { NEAR_DEADLINE_DELAY } else { target_delay };
                 if self.estimate_delay(&waiter, granted_bytes, now) <= delay_limit {
-                    grants.push((ticket, MAX_CONFIRMED_DELAY));
+                    grants.push((ticket, delay_limit.max(TARGET_DELAY) + CONFIRMATION_MARGIN));
                     self.planner.record_grant(&waiter, self.waiting.len() > 1);
                 } else if now >= self.reported_at.max(self.granted_at) + self.probe_interval {
                     self.probe_interval = PROBE_INTERVAL.min(self.probe_interval * 2);
