@@ -57,6 +57,24 @@ Scaled cases have parts of 128 KiB and a budget of 512 shards. These are single 
 The last row ran in real time, with a budget of 210 shards, so that memory covered under half of each absence, as at the brief's site. The returning disk was the limit
 for hints and rebuilds alike. Spilling hints to other disks would not shorten that, so it was not built.
 
+These ran on a quiet machine with 32 cores, as release builds, on 8 cores each. The two builds of `moving-slow` ran side by side, with seeds 1 to 3. The new one also has
+the queue of admission and later changes to the disk scheduler.
+
+| Workload | Before | 96f4dce9 | Target |
+|---|---|---|---|
+| `moving-slow`, window of 60 s | 57, 59, 62%; disks 17 to 26% idle | 85, 89, 89%; 2% idle | 82% |
+| Its masters with 9, 10 and 11 holders | 6, 12, 7 | 8, 22, 9 | 11 or 12 |
+| `healthy` | | 84, 91, 89%. No disk was called slow. 38 masters had 12 holders, and **one had 10** | All 12 |
+| `run.py --profile degraded-peak --permits 0` | 94% in 0.4.0 | **66 and 90%** | 95% |
+| [38 new seeds of the sweep](../docs/performance/sweep.md) | | Median 87%; 8 below 80%; no failed master | 94%; none |
+| `moving_fault.py`, beside 20 cases of the sweep | | **79%**; 7 of 8 masters with 11 holders; Complete 12 s | 88%; 5 s |
+| `brief_stalls.py`, likewise | 90 to 92% | **87%**; Complete 9 s | 93% |
+
+**`degraded-peak` looks like a regression, and is not diagnosed.** It was first measured after all changes to admission, the scheduler and this path. One suspect here is the shorter
+window of the rate: 3% stragglers may now make a healthy disk lag, and with only 10 working disks its hints are needed. The dense site's count of exclusions points the same way.
+
+A hard disk's second in `moving-slow` is now 870 ms of writing, about 110 ms of seeks and other work, and 20 ms idle.
+
 ## Holders at publication have a limit
 
 The target was 82% with 11 or 12 holders. Those two exclude each other for the rig's masters, which take 45 s while a fault lasts 25 s.
