@@ -39,7 +39,8 @@ The three changes of the second row were not measured apart. The fourth row gain
 for it was then 1 s, behind a queue of 4 s. That became the last row.
 
 **These windows borrow.** In the run with 88%, gateways created 1,062 hints and delivered 182. Each recovered disk gives hints about a
-tenth of its time, so deliveries match new hints only once about 10 disks have some, after 4 minutes.
+tenth of its time, so deliveries match new hints only once about 10 disks have some, after 4 minutes. A run of 260 s ran out of memory on the shared machine, so that steady state
+is not measured on hard disks. Nor are masters of 10,000 parts.
 
 ## Results
 
@@ -52,7 +53,7 @@ Scaled cases have parts of 128 KiB and a budget of 512 shards. These are single 
 | `bench sweep --mode rolling-restart --seed 3`, beside a disk with high latency | | 88%; 7 masters with 10 holders and 4 with 11; 48 shards rebuilt; 8 nodes in 240 s | 88%; 11 or 12 |
 | `bench sweep --seed 5095` | 47%, and 2 of 261 masters failed. With short CPU time, 14% and 150 | 51%; none failed; Complete's p99 60 s. Earlier builds had 4 and 17 failures, and 217 at a load of 240 on 24 cores | 82%; none; 10 s |
 | Three sets with a dead and a slow disk, and a fourth with a moving fault; 2.6 budgets of hints evicted | | 83% until the last set ends; 2 shards rebuilt; Complete up to 20 s | |
-| A node is absent for 10 minutes at 40% load, and then another | | No master below 10 holders; all at 12 after 423 s | 10; 600 s |
+| A node is absent for 10 minutes at 40% load, and then another | | No master below 10 holders; all at 12 after 423 s, and after 542 s in a second run with the queue of admission | 10; 600 s |
 
 The last row ran in real time, with a budget of 210 shards, so that memory covered under half of each absence, as at the brief's site. The returning disk was the limit
 for hints and rebuilds alike. Spilling hints to other disks would not shorten that, so it was not built.
