@@ -164,13 +164,13 @@ impl Watcher {
     pub fn restart_watching(self: &Arc<Self>) {
         self.take_changes();
         self.state.lock().error = None;
+        self.state.lock().skips_small_objects = false;
         self.start_pass();
     }
 
     /// Precedes a check of every upload, and returns the argument of [`Self::clear_error`]. It may block.
     pub fn start_pass(self: &Arc<Self>) -> u64 {
         let error_count = self.state.lock().error_count;
-        self.state.lock().skips_small_objects = false;
         self.add_watch(UPLOADS_DIRECTORY, Target::Root);
         error_count
     }
@@ -244,13 +244,17 @@ impl Watcher {
 
     fn add_watch(self: &Arc<Self>, path: &str, target: Target) {
         let mut result = self.try_add_watch(path, target);
-        if result == Err(Errno::NOSPC) && self.state.lock().error.is_none() {
-            self.state.lock().skips_small_objects = true;
-            for _ in 0..RETRY_COUNT {
+        if result == Err(Errno::NOSPC) {
+            if !std::mem::replace(&mut self.state.lock().skips_small_objects, true) {
                 release_small_objects();
-                if matches!(target, Target::SmallObject(_)) {
-                    return;
-                }
+            }
+            if matches!(target, Target::SmallObject(_)) {
+                return;
+            }
+            // A disk that has an error already must not delay each of its uploads.
+            let retry_count = if self.state.lock().error.is_none() { RETRY_COUNT } else { 0 };
+            for _ in 0..retry_count {
+                release_small_objects();
                 thread::sleep(RETRY_DELAY);
                 result = self.try_add_watch(path, target);
                 if result != Err(Errno::NOSPC) {
