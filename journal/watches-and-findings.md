@@ -27,6 +27,10 @@ its first pass. An operator who prefers the memory can lower the limit, which is
 
 Several nodes of one user share the limit, so one that has freed its own watches can still be refused while another frees its. A refused watch of a master is therefore tried for 1 s.
 
+A new object counts as small only after its first check, which lags behind a fast ingest. With a limit of 1,000 watches per node, those alone exceeded it, and the disks became
+`unwatched`. That run showed a defect: `barrow admin repair` watched all small objects again, filled the limit, and so could never clear the error. Only a start watches them again now.
+Once the checks had caught up, each node had 257 watches for 2,000 objects.
+
 ## One table of findings
 
 Failed reads, damaged objects and undecodable parts each had a file, a lock and a function to store it. They are now one table in one file, and
@@ -45,6 +49,22 @@ with 575,000 objects each. A pass that has found 16,384 missing objects now wait
 weakest still come first. Until the pass ends the disk is no holder, and status gives no remaining time.
 
 Objects that were written while a disk was down still take about 370 bytes on each of its 11 peers, until they are repaired.
+
+## Many objects
+
+Single runs on one set on tmpfs, with objects of 13 KiB and a debug build. The machine had no idle CPU time, and was busier in the second column, which precedes the bound above.
+560,000 objects need 80 GB of tmpfs, and were **not run**. `tools/rig/many_objects.py` does that.
+
+| | 5,600 | 56,000 |
+|---|---|---|
+| Status | 0.1 s | 0.2 s; up to 3.7 s during the refill |
+| Listing all | 1.0 s | 2.1 s |
+| Restart until healthy | 1.1 s | 15 s |
+| Refill of one disk | 8 s | 411 s |
+| Largest node's memory | 136 MB | 130 MB |
+
+The refill grew 51 times. The machine's load explains some of that, but the backlog also rose again three times near the end, which is not diagnosed. The task that collects changes has
+since been separated from the repair rounds, because missing a change forces another pass.
 
 ## Changed tests
 

@@ -17,7 +17,7 @@ from pathlib import Path
 from barrow_cluster import BarrowCluster
 from harness import Run, add_benchmark_options, run_variants
 from options import create_parser, parse_options
-from processes import start_process
+from processes import Process, start_process
 from profiles import Variant
 from reports import Report
 from s3_client import create_client
@@ -52,6 +52,7 @@ class ManyObjectsRun:
         assert isinstance(run.cluster, BarrowCluster)
         self.run, self.cluster = run, run.cluster
         self.load_report: Report = {}
+        self.restarted_process: Process | None = None
 
     def store_objects(self) -> None:
         arguments = f"--clients {CLIENT_COUNT} --object-size {OBJECT_SIZE} --deadline 3600"
@@ -78,17 +79,18 @@ class ManyObjectsRun:
 
     def kill_first_node(self) -> None:
         os.kill(self.cluster.pids[0], signal.SIGKILL)
-        # Its ports and the lock on its disk are free once the kernel has removed its watches.
-        while len(list(Path(f"/proc/{self.cluster.pids[0]}/task").glob("*/fd/*"))) > 0:
+        if self.restarted_process:
+            self.restarted_process.wait()
+        # Its ports and the lock on its disk are free only once all of its threads have exited.
+        while Path(f"/proc/{self.cluster.pids[0]}").exists():
             time.sleep(0.1)
-        time.sleep(1)
 
     def start_first_node(self) -> None:
         config_path = self.cluster.directory / "cluster.toml"
         command = [self.cluster.binary, "server", "--config", config_path, "--node", "node0"]
         cpus = self.run.options.server_cpus
         process = start_process(self.run.stack, cpus, command, stderr=subprocess.DEVNULL)
-        self.cluster.pids[0] = process.pid
+        self.restarted_process, self.cluster.pids[0] = process, process.pid
         self.wait_until_healthy()
 
     def measure_memory(self) -> Report:
