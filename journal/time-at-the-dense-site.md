@@ -76,3 +76,48 @@ A node has 1,750 threads and 4,100 connections to its peers, and opens 72 more e
 2. **Permits must follow the disks, and the disks' queues must stay short without polling.** That is 21 points.
 3. **Sets get unequal bytes**, because a master's size is unknown at Create. With 11.5 masters each, the largest has 1.38 times the mean. Only a job with a common start shows that, and
    removing it needs masters that span sets.
+
+## With the queue of each set, lagging disks and defaults for 60 disks
+
+The same job on new machines of the same sizes, with e024111f and its default of 154 permits. All 2,000 masters were verified.
+
+**It took 232 s. The limit is 109 s**, or 214 s for the set that got the most bytes.
+
+| Second in which had finished | Half | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Clients: Create | 4 | 7 | 11 | 4 s |
+| Clients: all parts | 94 | 153 | 229 | 76 s |
+| Clients: Complete | 97 | 156 | 232 | 76 s |
+| Sets | 121 | 175 | 232 | 57 s |
+
+| Request, with retries | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create | 3.3 s | 7.5 s | 10 s |
+| Part | 15 s | 33 s | 74 s |
+| Complete | 2.5 s | 28 s | 47 s |
+| Range read of 1 MiB | 0.6 s | 3.8 s | 12 s |
+
+| Up to second 156, mean of the 35 nodes | Measured |
+|---|---|
+| Computing | 1.5 of 6 cores, or 48 ms and 168 calls for each part. The hosts were idle for 40% of the time. 197 threads instead of 653 |
+| Sending | 53 MB/s sent and 84 MB/s received |
+| On disk | From second 10 to 90, 88 to 93% of the roofline, and 85% with a moving fault. Over the whole time, 24% of the disks had nothing queued, as their sets had finished |
+| A part waits for its set or a permit | 12.3 of its 15.8 s. 110 of 154 permits were in use |
+| A part holds its permit | 3.5 s, mostly in the disks' queues |
+
+**Why the last were last: more work.** The last 18 sets ran as fast as the others, at 84% against 85%, but had 15.6 masters instead of 11.0. Sets had 9 to 21 masters, and
+11 to 13 in the first run. That is a regression, and it has used up nearly the whole gain: the median client finishes 31 s sooner, and the last only 15 s. With the first run's placement, the job would take about
+150 s / 0.85 = 176 s. Create is three times slower, because the first masters fill the disks' queues at once. Most choices therefore see the sets' first estimates of their rates, and we suspect
+those, but have not confirmed it.
+
+In the steady state, no master of 6,166 failed:
+
+| Sets | Of their roofline | Before | Longest Complete, mean of the sets | Before |
+|---|---|---|---|---|
+| Without a fault of their own | 89% | 91% | 9 s | 6 s |
+| With a dead disk, a slow one or both | 87 to 92% | 89 to 95% | 9 s | 7 s |
+| With a moving fault | 64 to 66% | 63 to 65% | 29 s | 55 s |
+| All | **87%** | 89% | | |
+
+"Before" is the run with 160 permits. Requeues have fallen from 0.45 to 0.002 for each part, threads from 1,750 to 219, and the typical range read from 3.8 to 0.7 s. Complete rebuilds
+nothing any more. But 8% of the masters still have 9 holders, a part still takes 179 calls, and goodput has not risen.
