@@ -5,7 +5,7 @@ use std::cell::Cell;
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request};
 use barrow_config::Config;
-use barrow_testkit::{Cluster, Disk, wait_until};
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId};
 use futures::future::join_all;
 
@@ -23,7 +23,16 @@ pub struct Site {
 
 impl Site {
     pub async fn start() -> Result<Self> {
-        let cluster = configure_cluster().with_nodes(24).start().await?;
+        Self::start_with(configure_cluster()).await
+    }
+
+    /// Keeps every key on the set of its hash, even if that set is degraded when the key is written.
+    pub async fn start_without_placement() -> Result<Self> {
+        Self::start_with(configure_cluster().with_setting("placement.sample_count", "1")).await
+    }
+
+    async fn start_with(builder: ClusterBuilder) -> Result<Self> {
+        let cluster = builder.with_nodes(24).start().await?;
         let config = Config::load_file(&cluster.config_path)?;
         let is_on_lost_set =
             |name: &String| config.map.get_set(RegisterId::for_bucket(name)) == LOST_SET;

@@ -71,7 +71,7 @@ async fn check_losses(seed: u64, survivor_counts: [usize; 4]) -> Result<()> {
 
 impl History {
     async fn start(seed: u64) -> Result<Self> {
-        let site = Site::start().await?;
+        let site = Site::start_without_placement().await?;
         let (client, mut keys) = (site.create_client(), BTreeMap::new());
         for bucket in BUCKETS {
             client.create_bucket(bucket).await?;
