@@ -319,8 +319,7 @@ impl Scheduler {
             speed,
             may_be_slow: !is_proven && request.size > MAX_SMALL_BODY_SIZE,
             can_be_retried: waiter.can_be_retried(),
-            is_about_to_fail: !waiter.can_be_retried()
-                && waiter.is_deadline_near(now)
+            is_about_to_fail: waiter.is_deadline_near(now)
                 && !self.is_below_minimum_rate(entry, now),
         }
     }

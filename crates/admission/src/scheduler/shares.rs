@@ -20,7 +20,7 @@ pub(super) struct Demand {
     /// Whether the body may take long to arrive: it is not small, and its sender has not proved fast.
     pub may_be_slow: bool,
     pub can_be_retried: bool,
-    /// Whether the request is about to fail for good, although its sender keeps the minimum rate.
+    /// Whether the request is about to time out, although its sender keeps the minimum rate.
     pub is_about_to_fail: bool,
 }
 
@@ -88,7 +88,7 @@ impl PermitCounts {
     }
 
     /// Beyond the share of possibly slow bodies, a sender gets one permit to prove its speed or to
-    /// save its upload, and the share grows by an eighth for bodies that would otherwise fail. The last
+    /// save its upload, and the share grows by an eighth for bodies that are about to time out. The last
     /// sixteenth goes only to bodies that can be evicted.
     fn is_within_slow_shares(&self, demand: Demand) -> bool {
         let deserves_trial = demand.speed < BodySpeed::Slow

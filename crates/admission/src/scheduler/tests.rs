@@ -265,7 +265,9 @@ fn slow_sender_evicts_only_bodies_below_the_minimum_rate() {
 
 #[test]
 fn unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies() {
-    for (may_be_stream, attempt, client_count) in [(true, 1, 1), (true, 1, 2), (false, 3, 1)] {
+    for (may_be_stream, attempt, client_count) in
+        [(true, 1, 1), (true, 1, 2), (false, 3, 1), (false, 1, 1)]
+    {
         let mut fixture = Fixture::new(32, 64);
         let submit_puts = |fixture: &mut Fixture, count, client_id, size| {
             fixture.submit_requests(count, |it| {
