@@ -76,4 +76,13 @@ The register keeps 4 delays, and merges the oldest. A successor takes those of t
 |---|---|
 | The set-up of the tests in `clocks` confirms the clocks, as two of them did already | It restarts all nodes, so every version began after an outage. In 3 tests, one then rightly stayed locked after a confirmation of a year. `jump_of_most_clocks_ends_no_retention_even_across_a_restart` now also requires that its two later versions stay locked |
 
+A confirmation with the true time used to succeed while the clocks were up to 5 minutes behind. It erased the outage although the count still omitted it.
+A second confirmation then deleted an object with a lifetime of 70 s after 31 s, and an expired key worked again.
+
+| Option | Verdict |
+|---|---|
+| Keep the outage whenever the two times differ | Not built. A typed time always differs, so the record would stay for ever, and every later outage would delay all periods since the first |
+| Keep it with a limit on the omitted time | Not built. It needs a new stored field. It would also cover a given time that is too early, which the known issues list |
+| **After an outage, refuse a time that is over 1 s ahead of the clocks and the count** | Chosen. A time that was read before the command is never ahead of right clocks |
+
 Left: a suspension of all machines stops the count without a restart, and looks like a jump of the clocks.

@@ -28,7 +28,8 @@ impl ConfirmClock {
         for (set, result) in sets.iter().zip(results) {
             result?.map_err(|time| {
                 ErrorCode::InvalidArgument.with_message(format!(
-                    "The clocks of set {} differ from the given time by {:+} s. Correct them first.",
+                    "The clocks of set {} differ from the given time by {:+} s. Correct them or \
+                     that time first. After an outage, the clocks must not be behind it.",
                     set.id.0,
                     time.count_seconds_since(self.time)
                 ))

@@ -25,6 +25,9 @@ use crate::client::SetClient;
 pub(crate) const TOLERANCE: Duration = Duration::from_mins(5);
 /// A smaller jump of the wall clocks cannot be told from late replies.
 const JUMP_TOLERANCE: Duration = Duration::from_secs(5);
+/// After an outage, the set's times may be this far behind a confirmed time, because a reading of the
+/// wall clocks is up to this old.
+const MAX_CONFIRMED_LAG: Duration = Duration::from_secs(1);
 /// A restart of all members loses up to this much of the counted time.
 pub const CLOCK_STORE_INTERVAL: Duration = Duration::from_mins(1);
 /// While the wall clocks differ from its counted time, a node asks the members for theirs this often.
@@ -221,14 +224,19 @@ impl SetClient {
     }
 
     /// Moves the counted time to the nearer of `confirmed_time` and the wall clocks' time, so that an
-    /// error in one of them shortens no period. Returns the latter instead if they differ by over [`TOLERANCE`].
+    /// error in one of them shortens no period. Returns the latter instead if they differ by over [`TOLERANCE`],
+    /// or if the count would stay behind `confirmed_time` after an outage. A confirmation erases the record
+    /// of that outage, which periods and access keys need for as long as the count omits a part of it.
     pub async fn confirm_clock(
         &self,
         confirmed_time: Timestamp,
     ) -> Result<Result<(), Timestamp>, StoreError> {
         self.read_clock_register().await?;
         let time = self.read_clock().await?;
-        if time.get_distance(confirmed_time) > TOLERANCE {
+        let counted = self.get_counted_time();
+        let remaining_lag = confirmed_time.duration_since(time.max(counted.time));
+        let omits_outage = counted.optional.outages.is_some() && remaining_lag > MAX_CONFIRMED_LAG;
+        if omits_outage || time.get_distance(confirmed_time) > TOLERANCE {
             return Ok(Err(time));
         }
         let (earlier, later) = (time.min(confirmed_time), time.max(confirmed_time));

@@ -250,6 +250,29 @@ async fn small_jump_during_a_restart_ends_no_retention() -> Result<()> {
 }
 
 #[tokio::test]
+async fn confirmation_is_refused_while_the_clocks_are_behind_after_an_outage() -> Result<()> {
+    let (cluster, client) = start_cluster_with_clocks().await?;
+    // The outage takes 280 s, of which the clocks show none until they are corrected.
+    cluster.kill_nodes(0..NODE_COUNT).await?;
+    cluster.start_nodes(0..NODE_COUNT).await?;
+    cluster.wait_until_healthy().await?;
+    let version = &put_locked_version(&client).await?;
+    let confirm_clock = async || {
+        cluster.run_command(&["admin", "confirm-clock", &format_time(280).to_string()]).await
+    };
+    let error = confirm_clock().await.unwrap_err();
+    assert!(error.to_string().contains("differ from the given time"), "{error}");
+
+    (0..NODE_COUNT).try_for_each(|index| set_clock_offset(&cluster, index, "+280"))?;
+    wait_until("the corrected clocks are confirmed", || async {
+        Ok(confirm_clock().await.is_ok())
+    })
+    .await?;
+    assert_locked(&client, version).await;
+    Ok(())
+}
+
+#[tokio::test]
 async fn jump_of_less_than_five_minutes_ends_no_retention() -> Result<()> {
     let (cluster, _) = start_cluster_with_clocks().await?;
     let client = cluster.create_node_client(0);
