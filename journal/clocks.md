@@ -86,3 +86,14 @@ A second confirmation then deleted an object with a lifetime of 70 s after 31 s,
 | **After an outage, refuse a time that is over 1 s ahead of the clocks and the count** | Chosen. A time that was read before the command is never ahead of right clocks |
 
 Left: a suspension of all machines stops the count without a restart, and looks like a jump of the clocks.
+
+## Keys on a set that counts behind
+
+A key's creation has the latest counted time of all sets, but a node compared it with its own set's. After an outage of 80 s of one set, clocks that
+were set back by 75 s revived an expired key on that set's 12 nodes.
+
+| Option | Verdict |
+|---|---|
+| Store the earliest counted time | Not built. The key would expire early on all other sets, under right clocks |
+| Always add the clocks' lead at the end of the outage to the count | Only for a set whose count the node could not read. A node of another set may have counted through the outage and stored its count, so the sum can be ahead |
+| **While its set has an unconfirmed outage, a node also evaluates the other sets' counts** | Chosen. It reads them when it loads the key, for at most 1 s. They lead to 503, not 403, because the node may know a later count than the key's creator did |

@@ -221,7 +221,7 @@ async fn node_without_peers_does_not_call_a_presigned_url_expired() -> Result<()
     Ok(())
 }
 
-fn format_time(seconds_from_now: u64) -> humantime::Rfc3339Timestamp {
+pub fn format_time(seconds_from_now: u64) -> humantime::Rfc3339Timestamp {
     humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_secs(seconds_from_now))
 }
 

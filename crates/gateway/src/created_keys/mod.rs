@@ -16,6 +16,7 @@ mod rotation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_config::{AccessKey, ClusterSecrets, Secret};
 use barrow_protocol::StoreError;
@@ -23,10 +24,12 @@ use barrow_protocol::records::{
     ACCESS_KEY_SCOPE, AccessKeyRecord, ClockRecord, ClockTimes, ExpiryState, KeyDefinition,
 };
 use barrow_set_client::{CLOCK_STORE_INTERVAL, SetClient};
-use barrow_types::{RegisterId, SetGeneration, SetId};
+use barrow_types::{RegisterId, SetGeneration, SetId, Timestamp};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 pub use self::creation::{KeyCreationError, KeyRequest};
 use self::encryption::decrypt_secret;
@@ -35,6 +38,8 @@ use crate::state::Gateway;
 
 /// How many keys a listing reads at a time.
 const READ_CONCURRENCY: usize = 16;
+/// The first request with an expiring key waits this long for the counted times of the other sets.
+const COUNT_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct CreatedKeys {
@@ -124,6 +129,13 @@ impl Gateway {
         if definition.lifetime.is_some() && self.find_counted_time().is_none() {
             set.read_counted_time().await?;
         }
+        let has_outage = |counted: ClockRecord| counted.optional.outages.is_some();
+        if definition.lifetime.is_some() && self.find_counted_time().is_some_and(has_outage) {
+            // `may_have_expired_on_other_set` also handles a set that does not answer.
+            let sets = self.cluster.list_active_sets();
+            let reads = join_all(sets.iter().map(SetClient::read_counted_time));
+            drop(timeout(COUNT_READ_TIMEOUT, reads).await);
+        }
         let access_key = AccessKey {
             id: key_id.to_owned(),
             secret,
@@ -178,11 +190,32 @@ impl Gateway {
         match evaluate_at(clocks.median) {
             // The median may be the wrong clock, and a 403 would make the client give up.
             ExpiryState::Expired if is_disputed() => ExpiryState::Unknown,
-            ExpiryState::Valid if may_have_expired_in_outage(definition, counted) => {
+            ExpiryState::Valid
+                if may_have_expired_in_outage(definition, counted)
+                    || self.may_have_expired_on_other_set(definition, counted, clocks.median) =>
+            {
                 ExpiryState::Unknown
             }
             state => state,
         }
+    }
+
+    /// A key's creation has the latest counted time of all sets. After an outage, `counted` can be
+    /// behind that one, and then understates the key's age.
+    fn may_have_expired_on_other_set(
+        &self,
+        definition: &KeyDefinition,
+        counted: ClockRecord,
+        wall: Timestamp,
+    ) -> bool {
+        let may_have_expired = |set: &SetClient| match set.get_counted_time().get_time() {
+            Some(counted) => {
+                definition.evaluate_expiry(ClockTimes { wall, counted }) != ExpiryState::Valid
+            }
+            None => has_expired_by_outage_lead(definition, counted),
+        };
+        counted.optional.outages.is_some()
+            && self.cluster.list_active_sets().iter().any(may_have_expired)
     }
 
     /// Returns this node's count for its own set, or else for any other.
@@ -208,8 +241,14 @@ impl Gateway {
 /// `counted` time omits the outage, so it cannot reveal that they have since been set back by less.
 fn may_have_expired_in_outage(definition: &KeyDefinition, counted: ClockRecord) -> bool {
     let Some(outages) = counted.optional.outages else { return false };
-    let wall_time = counted.time.add_duration(outages.max_wall_lead);
     // A restart of all members loses up to `CLOCK_STORE_INTERVAL` of the counted time.
     definition.created.counted <= outages.last_time.add_duration(CLOCK_STORE_INTERVAL)
-        && definition.get_expiry_time().is_some_and(|expiry_time| expiry_time <= wall_time)
+        && has_expired_by_outage_lead(definition, counted)
+}
+
+/// Returns whether the key has expired by `counted` plus the wall clocks' lead at the end of an outage.
+fn has_expired_by_outage_lead(definition: &KeyDefinition, counted: ClockRecord) -> bool {
+    let Some(outages) = counted.optional.outages else { return false };
+    let wall_time = counted.time.add_duration(outages.max_wall_lead);
+    definition.get_expiry_time().is_some_and(|expiry_time| expiry_time <= wall_time)
 }

@@ -12,7 +12,9 @@ use super::audit_log::{find_lines, read_logs, wait_for_line};
 use super::revocation::presign_request;
 use super::wire::RawConnection;
 use super::{get_code, start_small_cluster};
-use crate::clocks::{NODE_COUNT, set_clock_offset, start_cluster_with_clocks};
+use crate::clocks::{
+    NODE_COUNT, format_time, install_clock_files, set_clock_offset, start_cluster_with_clocks,
+};
 use crate::expansion::configure_one_set;
 use crate::operations::{run_command, wait_for_output};
 use crate::{BUCKET, MIB, start_cluster_with};
@@ -248,6 +250,43 @@ async fn clocks_that_are_set_back_after_an_outage_revive_no_key() -> Result<()> 
         while Instant::now() < deadline {
             wait_for_code("ServiceUnavailable").await?;
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn clocks_that_are_set_back_revive_no_key_on_a_set_that_counts_behind() -> Result<()> {
+    let (mut cluster, admin) = start_cluster_with(configure_one_set()).await?;
+    admin.put_object(BUCKET, KEY, "content").await?;
+    cluster.expand_cluster(4).await?;
+    cluster.kill_nodes(0..8).await?;
+    install_clock_files(&mut cluster)?;
+    let set_clocks =
+        |offset| (0..8).try_for_each(|index| set_clock_offset(&cluster, index, offset));
+    // The outage takes 10 minutes, and only set 0 is up for the confirmation.
+    set_clocks("+10m")?;
+    cluster.start_nodes(0..4).await?;
+    wait_until("the confirmation fails only on set 1", || async {
+        let command = format!("admin confirm-clock {}", format_time(600));
+        Ok(run_command(&cluster, &command).await?.1.contains("set 1"))
+    })
+    .await?;
+    cluster.start_nodes(4..8).await?;
+    cluster.wait_until_healthy().await?;
+    let valid_key = CreatedKey::create(&cluster, "valid", &["--expires", "5m"]).await?;
+    wait_until("a key works on set 1", || async {
+        Ok(valid_key.read_object(&cluster, 4).await? == "OK")
+    })
+    .await?;
+    let key = CreatedKey::create(&cluster, "vendor", &["--expires", "2s"]).await?;
+    wait_until("the key expires", || async { Ok(key.read_object(&cluster, 4).await? == REFUSAL) })
+        .await?;
+
+    set_clocks("+0")?;
+    // A node also answers 503 until it has read its peers' clocks again, which it does every 3 s.
+    let deadline = Instant::now() + Duration::from_secs(8);
+    while Instant::now() < deadline {
+        assert_ne!(key.read_object(&cluster, 4).await?, "OK");
     }
     Ok(())
 }
