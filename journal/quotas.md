@@ -49,6 +49,9 @@ A restarted node accepted 35 masters in a full bucket during 3 restarts, because
 With a quota, the node asks its peers for their reports, which also gives it the last figure of a set that is down. If no peer has one, it waits 10 s for
 that set and then counts only the others. A 503 would stop all ingest into the bucket for as long as one set is down, for the sake of a soft limit.
 
+Those 10 s used to pass without any question to the peers if no write arrived meanwhile. The node then accepted 5 of 5 objects at 4 times the quota.
+It now omits a set only after it has asked. A node that has had that set's report since its start does not ask, so a set's failure delays no write there.
+
 ## The usage of a prefix
 
 The totals are by bucket. A scan of each set's index would be faster than a listing, but it has to apply unflushed versions, page around

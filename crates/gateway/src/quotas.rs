@@ -47,6 +47,8 @@ struct ReportState {
     latest_set: Option<SetId>,
     /// Since when this node has had a recent report without interruption.
     informed_at: Option<Instant>,
+    /// Whether this node has asked its peers for their reports since `informed_at`.
+    has_asked_peers: bool,
 }
 
 struct Report {
@@ -86,6 +88,16 @@ impl ReportState {
             && (self.informed_at.is_some_and(|time| time.elapsed() >= REPORT_TIMEOUT)
                 || cluster.list_active_sets().iter().all(|set| has_reported(set.id)))
     }
+
+    /// Returns whether the peers cannot add a report, such as that of a set that went down earlier
+    /// than `informed_at`, and no report is still expected.
+    fn is_complete(&self, cluster: &Cluster) -> bool {
+        let is_current = |report: &Report| Some(report.received_at) >= self.informed_at;
+        let has_reported = |id| self.by_set.get(&id).is_some_and(is_current);
+        self.has_all_reports(cluster)
+            && (self.has_asked_peers
+                || cluster.list_active_sets().iter().all(|set| has_reported(set.id)))
+    }
 }
 
 impl QuotaReports {
@@ -101,7 +113,7 @@ impl QuotaReports {
             return;
         }
         if state.find_latest_report().is_none() {
-            state.informed_at = Some(Instant::now());
+            (state.informed_at, state.has_asked_peers) = (Some(Instant::now()), false);
         }
         if state.latest_set.is_none_or(is_latest) {
             state.latest_set = Some(set);
@@ -132,7 +144,7 @@ impl Gateway {
             return !self.cluster.versions.has_feature(Feature::QUOTAS)
                 || self.known_buckets.lacks_quota(bucket, REPORT_LIFETIME);
         }
-        let is_within = |it: QuotaUsage| !it.is_exceeded() && state.has_all_reports(&self.cluster);
+        let is_within = |it: QuotaUsage| !it.is_exceeded() && state.is_complete(&self.cluster);
         state.sum_usage(bucket).is_none_or(is_within)
     }
 
@@ -153,7 +165,7 @@ impl Gateway {
     async fn wait_for_quota_reports(&self) {
         let has_all_reports = || self.quotas.state.lock().has_all_reports(&self.cluster);
         let _guard = self.quotas.fetch_lock.lock().await;
-        if has_all_reports() {
+        if self.quotas.state.lock().is_complete(&self.cluster) {
             return;
         }
         let disks = self.cluster.get_local_set().get_disks();
@@ -162,6 +174,7 @@ impl Gateway {
         for (report, age) in join_all(calls).await.into_iter().flatten().flatten() {
             self.quotas.record_report(report, age);
         }
+        self.quotas.state.lock().has_asked_peers = true;
         while !has_all_reports() {
             sleep(REPORT_POLL_INTERVAL).await;
         }

@@ -1,5 +1,7 @@
 //! `barrow admin set-quota`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use barrow_client::{Content, Method};
 use barrow_testkit::{Cluster, wait_until};
@@ -8,6 +10,7 @@ use serde_json::json;
 use super::audit_log::wait_for_line;
 use super::privileges::build_copy;
 use super::{build_request, get_code, start_small_cluster};
+use crate::expansion::configure_one_set;
 use crate::operations::{run_command, wait_for_output};
 use crate::{BUCKET, MIB, configure_cluster, start_cluster_with, wait_for_answer};
 
@@ -83,6 +86,24 @@ async fn started_node_accepts_nothing_in_a_full_bucket() -> Result<()> {
         wait_for_answer(async || client.put_object("unlimited", "object", "content").await)
             .await??;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_restarted_node_counts_the_usage_of_a_set_that_is_down() -> Result<()> {
+    let (mut cluster, client) = start_cluster_with(configure_one_set()).await?;
+    // Only set 0 has any usage.
+    client.put_object(BUCKET, "object", "content").await?;
+    cluster.expand_cluster(4).await?;
+    cluster.run_command(&["admin", "set-quota", BUCKET, "5"]).await?;
+    wait_for_code(&cluster, REFUSAL).await?;
+    cluster.kill_nodes([0, 1, 2, 3, 7]).await?;
+    cluster.start_node(7).await?;
+    // Set 1 reports within 5 s, and the node then expects a report of set 0 for 10 s.
+    tokio::time::sleep(Duration::from_secs(18)).await;
+    let client = &cluster.create_node_client(7);
+    let upload = wait_for_answer(async || client.create_upload(BUCKET, "next").await).await?;
+    assert_eq!(get_code(upload), REFUSAL);
     Ok(())
 }
 
