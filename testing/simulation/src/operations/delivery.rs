@@ -45,6 +45,8 @@ pub async fn interrupt_replication(workload: &Workload<'_>, key: &Key) -> Result
 
 pub async fn remove_delivery_rules(workload: &Workload<'_>) -> Result<()> {
     for bucket in workload.list_buckets().filter(|bucket| bucket.has_had_delivery_rules.take()) {
+        // The final check can add a replication rule, and its changes have no events.
+        bucket.has_all_events.set(false);
         for setting in [Setting::Notifications(Vec::new()), Setting::Replication(Vec::new())] {
             let remove = async || change_setting(workload, bucket, setting.clone()).await;
             wait_for_answer("the bucket has no delivery rules", remove).await?;
