@@ -110,7 +110,7 @@ impl Fanout {
         let healthy = self.states.unfinished - health.slow - health.failed;
         // A retry may be its client's last attempt, and with 10 healthy streams it survives only one failure.
         let is_critical = is_retry && healthy.len() <= WRITE_QUORUM + 1;
-        if is_critical
+        if is_retry
             || healthy.len() <= WRITE_QUORUM
             || self.set.compute_median_backlog() >= MIN_RETENTION_BACKLOG
         {
