@@ -5,27 +5,46 @@ This file lists what the release has, what it lacks, and where each piece contin
 | Piece | State | Continue at |
 |---|---|---|
 | Cluster version 5 | Built. `protocol` still depends on `disk` | [cluster-version-5.md](cluster-version-5.md) |
-| Reset, salvage and export | Built and tested independently. Five defects remain in `docs/known-issues.md` | [reset-and-salvage.md](reset-and-salvage.md), [state-file.md](state-file.md), [testers/salvage.md](testers/salvage.md) |
-| Order of requests, client profiles | Built and tested independently | [request-order.md](request-order.md), [client-profiles.md](client-profiles.md), [testers/order.md](testers/order.md) |
-| Access keys, quotas, audit log, CRC64NVME | Built and tested independently. Three finds remain | [testers/keys.md](testers/keys.md) |
-| Spares, drains, adding and removing nodes | Built. Both rates miss their targets, and `create-sets` is missing | [moves.md](moves.md), [testers/moves.md](testers/moves.md) |
-| Hinted handoff | A first version. It misses most targets, and has deleted no rule yet | [handoff.md](handoff.md), [testers/hints.md](testers/hints.md) |
-| Disk scheduler | Measured, but only a patch in `patches/`. It has not run beside hints | [disk-scheduler.md](disk-scheduler.md) |
-| Admission queue, dense nodes, replication and events | Not begun | |
-| Manual | The known issues have their own page. The README's figures are still those of 0.2.0 | |
+| Reset, salvage, order of requests, client profiles | Built and tested independently, the reset twice. `--abandon-import` can report no keys although it has imported some | [reset-and-salvage.md](reset-and-salvage.md), [request-order.md](request-order.md), [testers/reset-and-clock-fixes.md](testers/reset-and-clock-fixes.md) |
+| Clocks, access keys, quotas, audit log, CRC64NVME | Built and tested independently twice. Two rare cases are in `docs/known-issues.md` | [clocks.md](clocks.md), [quotas.md](quotas.md) |
+| Spares, drains, nodes and `create-sets` | Built, and the targets are met in single runs. `create-sets` has had no independent test | [moves.md](moves.md) |
+| Hints and lagging disks | `moving-slow` meets its goodput. Holders, the sweep and most other targets are missed | [lagging-disks.md](lagging-disks.md) |
+| Disk scheduler | Within 1 to 3 points of most targets. No comparison with Ceph yet | [disk-scheduler.md](disk-scheduler.md), [read-pipelines.md](read-pipelines.md) |
+| Admission queue | Built. Calls per part, Complete on hot keys and a set that degrades while idle are missed | [set-queue.md](set-queue.md), [permit-time.md](permit-time.md) |
+| Dense nodes | Threads, memory and idle cost are met. Frames miss, and 560,000 objects were not run. No independent test | [dense-nodes.md](dense-nodes.md), [frames.md](frames.md), [watches-and-findings.md](watches-and-findings.md) |
+| CPU cost | 1.2 and 1.7 times MinIO, against a goal of 2. The kernel, hashes and codec alone exceed that budget | [cpu-0.5.0.md](cpu-0.5.0.md) |
+| Events and replication | Built and tested independently. Copies reach 54% of the disks, and fall behind at peak | [replication.md](replication.md), [outbox.md](outbox.md) |
+| The dense site | Two builds measured. Rolling restarts, spares and power loss have not run there | [time-at-the-dense-site.md](time-at-the-dense-site.md) |
+| Manual | Twice its intended length. Several performance pages still have figures of 0.2.0 | |
 
-No fix of a tester's find has had a second independent test.
+## Regressions, which come first
+
+| Case | Before | Now | Lead |
+|---|---|---|---|
+| `run.py --profile degraded-peak` | 94% | 66 and 90% | [The shorter rate window](lagging-disks.md) may make disks with stragglers lag |
+| Masters per set in a common start | 11 to 13 | 9 to 21 | Two unmeasured changes |
+| Ingest of a new cluster on fast disks | 3,033 MB/s | 2,604 MB/s | The queue learns the disks' rate late. One unmeasured change |
+| One `aws s3 cp` of a master on hard disks | 158 MB/s | 132 to 138 MB/s | Not bisected |
+
+## Not yet checked independently
+
+- The fixes of the testers' finds in replication, admission and clocks.
+- That a rebuild checks the CRC64 and cross-checksums instead of the MD5, and that publishing reuses its committed ballot. Both are in the [scheduler's](disk-scheduler.md) and [pipelines'](read-pipelines.md) files.
+- The changed fault tests in [moves.md](moves.md), [dense-nodes.md](dense-nodes.md), [disk-scheduler.md](disk-scheduler.md), [permit-time.md](permit-time.md) and [failed-tests-0.5.0.md](failed-tests-0.5.0.md).
+  Two reviews also name tests that have become weaker: [one](testers/changed-tests-review-5.md), [two](testers/reset-and-clock-fixes.md).
+- Most new tests of the scheduler, lagging disks, dense nodes, CPU cost and moves were not seen failing without their change.
+- The merged protocols have had about 1,100 seeds, not 3,000. [One failure](simulation-0.5.0.md#failing-seeds) in replication is undiagnosed.
 
 ## Size
 
 | | 0.4.0 | With the pieces above |
 |---|---|---|
-| Lines of product source, with inline tests | 80,740 | 88,490 |
-| Duration constants | 377 | 424 |
-| Words in `docs/` | 33,064 | 42,606 |
-| Words in the README | 2,280 | 735 |
+| Lines of product source, with inline tests | 80,740 | 100,400 |
+| Duration constants | 377 | 488 |
+| Words in `docs/` | 33,064 | 47,300 |
+| Words in the README | 2,280 | 800 |
 
-Only the reset's change and the removal of old programs deleted mechanisms. The new order of requests is longer than the exceptions that it replaced.
+The reset, the removal of old programs and admission deleted mechanisms. Everything else added more than it removed.
 
 ## What parallel work has taught
 
@@ -38,3 +57,5 @@ Only the reset's change and the removal of old programs deleted mechanisms. The 
   state files, one parsed shard names, and one showed a race in the product.
 - **Every independent test found bugs within 20 minutes**, and three of the five found a loss of data. None of those had shown in the simulation
   or a model, because they lay in TCP's states, in operators' commands and in damaged logs.
+- **A full test run beside eight builders takes 35 minutes**. It found the merged code's failures only when little time was left.
+- **The dense site showed in 6 minutes what no single set had**: hints that a lost node evicts, and uneven placement.

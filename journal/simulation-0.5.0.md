@@ -59,7 +59,7 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 550152, 550248 | A node panicked in status | The rating of a spare indexed a node of a later expansion | Already fixed in 0b433c3e. Not confirmed with these seeds |
 | 560027 | Member 7 of set 0 still had the files of expired versions at the timeout | The check was wrong. That member's drive died 0.3 s before the check suspended the spares, so it kept its member | [The check waits for the takeover](moves.md#failing-seeds) |
 | 560223 | After the check of moves, with drives that were briefly full, a listing failed until the timeout | Probably a bucket that a client had deleted, as in two later seeds with this symptom | [The check creates it](moves.md#failing-seeds) |
-| 700014 | The events described none of a key's versions | The check was wrong. The simulation removes the notification rule before its last phase, and still expected events if that phase added a replication rule | It expects none after the removal. The check before it is unchanged |
+| 700014, 700507 | The events described none of a key's versions | The check was wrong. The simulation removes the notification rule before its last phase, and still expected events if that phase added a replication rule | It expects none after the removal. The check before it is unchanged |
 | 2000003023 | A noncurrent version "has never been queued" for replication | **Open.** The build predates two fixes of the scan for existing versions | None |
 
 | Commit | Seeds | Failed |
@@ -70,6 +70,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | The same, with the first fixes | 272 | 2 |
 | About 8ce7c284, with hints | 258 | 2 |
 | b87e7af9, with the wait of status and the withheld hints | 423 | 2 |
+| 4c077a2e, with the disk scheduler | 684 | 3 |
+| About a34b4a81, with the queue, lagging disks, findings and replication | 633 | 2 |
 
 ## Left
 

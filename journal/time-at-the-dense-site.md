@@ -121,3 +121,12 @@ In the steady state, no master of 6,166 failed:
 
 "Before" is the run with 160 permits. Requeues have fallen from 0.45 to 0.002 for each part, threads from 1,750 to 219, and the typical range read from 3.8 to 0.7 s. Complete rebuilds
 nothing any more. But 8% of the masters still have 9 holders, a part still takes 179 calls, and goodput has not risen.
+
+### What stands in the way
+
+| Loss | Measurement | State |
+|---|---|---|
+| Uneven placement in a common start | 9 to 21 masters per set, which costs about 55 s | [Two changes](placement.md) followed this run, and are unmeasured |
+| A moving fault beside a lost node | 65% in the steady state, where one set alone [reaches 85%](lagging-disks.md). A node delivers 10.9 hints a second, twice what those faults cause by arithmetic | Two changes followed this run. A local imitation with one set stayed at 66% |
+| Unknown sizes at Create | The largest set has 1.38 times the mean even with equal counts | It needs masters that span sets |
+| Calls | 179 for each part, and 5,400 a second for each node even while the load fades | Not attributed. Admission makes 4 of them |
