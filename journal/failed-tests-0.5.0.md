@@ -8,6 +8,7 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `wiped_rolled_back_and_failed_disks_get_each_shard_once` | A disk counted 4 written shards instead of 3. Hints count as repair's bytes, and one presumably raced with a rebuild | The test is about rebuilds, so its second master goes through the gateway that it kills later. Its counts are unchanged |
 | `version_whose_flush_fails_is_counted_listed_repaired_and_expired` | The node that has formatted the cluster records the end of that in its labels up to a second later. The disk was full by then, and each failed update left `tmp/label` | Product: a failed update removes its temporary file |
 | `test_set_whose_disks_are_opening_is_not_reported_as_lost` | The reports of a set and of its disks are taken at different times. Status had a set that did not answer yet beside disks that already worked, and pointed to "Lost set" | Product: with 8 working disks, the advice is to check the network |
+| The same, again | That fix covered only one case. Recorded reports, from 2 of 6 runs, showed 12 disks that were catching up, most with the error of an earlier try for which peers had been missing | Product: those disks count towards the 8 too |
 | Both tests of `salvage_histories` | They assume that all their keys are on the set that they destroy. PutObject now avoids a degraded set, so a key that was written while 3 of its disks were down went to the other set, and rightly survived. This is by reading | Their cluster has `placement.sample_count = 1`. The seeds, operations and checks are unchanged |
 | `renewal_fails_no_request_and_reaches_clients_and_peers` | **Not confirmed.** One PutObject with a single attempt got "8 usable disks" at a load average of 240, and 18 runs on two busy cores passed. By reading, a gateway skips the disks of a node that answers late, and without a backlog it retains no shards. If another node then restarts in mid-body, that attempt has 8 streams | None. A stock client repeats the request |
 | `retry_is_stored_although_every_disk_fails_in_turn_during_its_body` | The change that let a retry with 10 healthy disks displace hints also stopped retaining the shards of all other retries | Product: every retry retains them again. The test is unchanged |

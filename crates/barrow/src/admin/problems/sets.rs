@@ -87,6 +87,12 @@ pub fn get_space_advice(cluster: &ClusterStatus) -> &'static str {
     }
 }
 
+/// Returns false for a disk that has failed, hangs, or is known to lack its records.
+fn may_have_state(disk: &DiskStatus) -> bool {
+    let is_opening = disk.state == DiskState::Opening && disk.error.is_none();
+    disk.is_working() || (is_opening || disk.state == DiskState::CatchingUp) && !disk.is_stalled
+}
+
 fn is_writable(disk: &DiskStatus) -> bool {
     disk.is_working() && !disk.is_full
 }
@@ -97,9 +103,9 @@ fn find_service_problem(
     space_advice: &'static str,
 ) -> Option<Problem> {
     let writable_count = disks.iter().filter(|disk| is_writable(disk)).count();
-    // The reports of the set and of its disks are taken at different times, and by different nodes.
-    let working_count = disks.iter().filter(|disk| disk.is_working()).count();
-    let outage_advice = if working_count >= READ_QUORUM { CHECK_LINKS } else { RESTORE_DISKS };
+    // Reports are taken at different times, and a disk keeps the error of its last try to catch up.
+    let intact_count = disks.iter().filter(|disk| may_have_state(disk)).count();
+    let outage_advice = if intact_count >= READ_QUORUM { CHECK_LINKS } else { RESTORE_DISKS };
     let (live_count, load) = (set.live_disk_count, set.load);
     let fullness = format_fullness(load.free_bytes, load.capacity_bytes);
     let (severity, condition, cause, next_step) = if !set.has_answered {
