@@ -252,7 +252,7 @@ impl<'a> Pass<'a> {
                 || record.drains.values().any(is_blocking)
                 || record.membership.get_set_epoch(set)
                     != self.survey.record.membership.get_set_epoch(set)
-                || !member.is_working()
+                || !(member.is_working() || member.lacks_only_space())
                 || self.survey.count_working_peers(member) < SET_SIZE - 1
                 || self.plan.check_reserve().is_err()
             {

@@ -33,6 +33,13 @@ impl Member {
         self.status.as_ref().is_some_and(DiskStatus::is_working)
     }
 
+    /// A full disk reports an error once its write probe has failed, but can still be copied.
+    pub fn lacks_only_space(&self) -> bool {
+        self.status.as_ref().is_some_and(|disk| {
+            disk.state == DiskState::Serving && disk.is_full && !disk.is_stalled
+        })
+    }
+
     /// Returns 0 if the disk does not report its size.
     pub fn get_total_bytes(&self) -> u64 {
         self.status.as_ref().map_or(0, |disk| disk.total_bytes)
