@@ -17,17 +17,32 @@ This file lists what the release has, what it lacks, and where each piece contin
 | The dense site | Two builds measured. Rolling restarts, spares and power loss have not run there | [time-at-the-dense-site.md](time-at-the-dense-site.md) |
 | Manual | Twice its intended length. Several performance pages still have figures of 0.2.0 | |
 
+## Beside 0.4.0
+
+Three alternating runs of 330f5a2e and a5ad20e3 on an otherwise idle machine, with four cases at a time on 8 cores each. The first three are `steady.py --window 50 --verify-timeout 5`,
+which left 5 to 8 masters of a run unverified. No master failed. The shares are of acknowledged bytes, and 1 to 2 points below those of the disks' time.
+
+| Ingest, % of the roofline | 0.4.0 | Now | Target |
+|---|---|---|---|
+| `long` | 85.1, 75.0, 80.9 | 92.4, 93.4, 93.4 | 94 |
+| `degraded` | 64.8, 60.9, 65.9 | 75.9, 75.0, 75.5 | 77 |
+| Its readers | 13.2, 20.1, 14.3 | 11.8, 12.0, 11.9 | 13 |
+| `moving-slow` | 62.9, 62.6, 67.9 | 88.2, 83.8, 83.8 | 82 |
+| Its masters with 9, 10 and 11 holders | 9, 12, 3 | 6, 16, 7 | 11 or 12 |
+| `run.py --profile degraded-peak --permits 0` | 88.2, 94.6, 92.8 | 90.0, 85.5, 94.0 | 95 |
+
 ## Regressions, which come first
 
 | Case | Before | Now | Lead |
 |---|---|---|---|
-| `run.py --profile degraded-peak` | 94% | 66 and 90% | [The shorter rate window](lagging-disks.md) may make disks with stragglers lag |
+| `run.py --profile degraded-peak` | 88 to 95%; Complete's p99 1.2 to 2.6 s | 86 to 94%, and once 66% with an earlier build; 2.2 to 6.9 s. Two of three read phases fell from 116 to 99% | [The shorter rate window](lagging-disks.md) may make disks with stragglers lag |
 | Masters per set in a common start | 11 to 13 | 9 to 21 | Two unmeasured changes |
 | Ingest of a new cluster on fast disks | 3,033 MB/s | 2,604 MB/s | The queue learns the disks' rate late. One unmeasured change |
 | One `aws s3 cp` of a master on hard disks | 158 MB/s | 132 to 138 MB/s | Not bisected |
 
 ## Not yet checked independently
 
+- Two tests have [failed once](failed-tests-0.5.0.md) without a confirmed cause.
 - The fixes of the testers' finds in replication, admission and clocks.
 - That a rebuild checks the CRC64 and cross-checksums instead of the MD5, and that publishing reuses its committed ballot. Both are in the [scheduler's](disk-scheduler.md) and [pipelines'](read-pipelines.md) files.
 - The changed fault tests in [moves.md](moves.md), [dense-nodes.md](dense-nodes.md), [disk-scheduler.md](disk-scheduler.md), [permit-time.md](permit-time.md) and [failed-tests-0.5.0.md](failed-tests-0.5.0.md).
@@ -40,6 +55,7 @@ This file lists what the release has, what it lacks, and where each piece contin
 | | 0.4.0 | With the pieces above |
 |---|---|---|
 | Lines of product source, with inline tests | 80,740 | 100,400 |
+| Time of all tests, after the build | | 8 minutes |
 | Duration constants | 377 | 488 |
 | Words in `docs/` | 33,064 | 47,300 |
 | Words in the README | 2,280 | 800 |
