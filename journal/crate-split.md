@@ -32,10 +32,15 @@ changed about 5,000 lines of `store` at the same time.
   stall threshold is `STALL_THRESHOLD`.
 - `write/wakers.rs` is gone. Its gain had been within the noise twice (`cpu.md`).
 
+## The types of a disk
+
+`DiskReport`, `DiskError` and `Inventory` were first left in `disk`, next to the code that fills them. Every edit of the I/O
+scheduler then rebuilt `protocol` and all roles. They are now in `disk_types`, so `protocol`, `set_client` and `gateway` cannot reach a disk's I/O.
+`types` was no option: it would have needed `consensus`, and an edit there rebuilds even more.
+
 ## Left as it was
 
-The types that a disk puts into replies (`DiskReport`, `DiskError`, `Inventory`) are defined in
-`disk`, next to the code that fills them, so `protocol` depends on `disk` for types. `bench` uses
+`bench` uses
 `testing/testkit` for its local clusters, because `barrow bench scenario` and `barrow demo` are
 documented commands of the one binary.
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_admission::AdmissionStatus;
-use barrow_disk::{DeviceErrno, FaultChange};
+use barrow_disk_types::{DeviceErrno, FaultChange};
 use barrow_maintenance::{FormatReport, LostObjectDeletion, RiskListing};
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::RiskCursor;

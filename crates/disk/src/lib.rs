@@ -7,14 +7,12 @@
 mod bad_sectors;
 mod budget;
 mod disk;
-mod error;
 mod files;
 mod format;
 mod inventory;
 mod io;
 mod read_only;
 pub mod registers;
-mod report;
 mod retired;
 mod space;
 mod spare;
@@ -23,6 +21,11 @@ mod state_file;
 mod tests;
 mod volume;
 
+pub use barrow_disk_types::{
+    DiskError, DiskLoad, DiskReport, DiskResult, DiskState, Inventory, STALL_THRESHOLD,
+    ServiceRate, Space, StoredShards, WriteEstimate,
+};
+use barrow_disk_types::{error, report};
 pub use budget::NodeBudget;
 pub use disk::Disk;
 pub use disk::activity::{ActivityRecord, UploadActivity};
@@ -32,16 +35,11 @@ pub use disk::uploads::{
     ShardWriter, StagedShard, UndecodableParts, UndecodableRecord,
 };
 pub use disk::write_meter::MeteredShard;
-pub use error::{DiskError, DiskResult};
 pub use format::{
     Label, LabelFields, LabelV2, ScrubProgress, ShardFooter, UploadFile, parse_upload_name,
 };
-pub use inventory::Inventory;
 pub use io::{DiskIo, IoClass, MAX_HARD_DISK_BYTES_PER_SECOND, MIN_LARGE_READ_BYTES};
-pub use read_only::{ReadOnlyDisk, StoredShards};
-pub use report::{
-    DiskLoad, DiskReport, DiskState, STALL_THRESHOLD, ServiceRate, Space, WriteEstimate,
-};
+pub use read_only::ReadOnlyDisk;
 pub use retired::parse_retired_directory;
 pub use space::ShardPurpose;
 pub use spare::SpareMarker;

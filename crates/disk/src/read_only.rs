@@ -7,7 +7,6 @@ use std::sync::Arc;
 use barrow_buffer::FileBytes;
 use barrow_types::{ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::disk::uploads::reader::{check_read_range, read_range};
 use crate::disk::uploads::records::read_manifest_file;
@@ -15,16 +14,9 @@ use crate::files::ignore_error;
 use crate::format::{get_prefix_path, get_upload_path, parse_upload_name};
 use crate::io::{Request, Transfer};
 use crate::registers::ReadOnlyRegisters;
-use crate::{DiskIo, DiskResult, FileSystem, Inventory, IoClass, OpenMode, UploadFile};
-
-/// The committed shards of one upload.
-#[derive(Default, Serialize, Deserialize)]
-pub struct StoredShards {
-    /// Each with the number of its inode. XFS and ext4 allocate inodes and blocks in about the same
-    /// order, so reading the shards in that order saves seeks.
-    pub parts: Vec<(u64, PartInfo)>,
-    pub has_manifest: bool,
-}
+use crate::{
+    DiskIo, DiskResult, FileSystem, Inventory, IoClass, OpenMode, StoredShards, UploadFile,
+};
 
 /// A cheap handle to the files of a disk. It takes no lock, so nothing else may change them.
 #[derive(Clone)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
-use barrow_disk::DiskError;
+use barrow_disk_types::DiskError;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::StoreManifest;
 use barrow_protocol::records::ManifestReceipts;

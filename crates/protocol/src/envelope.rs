@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskError, DiskReport};
+use barrow_disk_types::{DiskError, DiskReport};
 use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{MemberIndex, MoveEpoch, SetGeneration, SetId};
 use bytes::Bytes;

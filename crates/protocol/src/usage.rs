@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use barrow_consensus::IndexEntry;
-use barrow_disk::registers::{GroupTotals, IndexTotals};
+use barrow_disk_types::{GroupTotals, IndexTotals};
 use barrow_types::encoding::decode_value;
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! Why one call failed.
 
-use barrow_disk::DiskError;
+use barrow_disk_types::DiskError;
 use barrow_protocol::envelope::Rejection;
 use barrow_rpc::RpcError;
 use barrow_types::encoding::DecodeError;

@@ -12,9 +12,9 @@ mod tests;
 
 use std::sync::{Arc, OnceLock};
 
+pub use barrow_disk_types::{IoClass, MAX_HARD_DISK_BYTES_PER_SECOND};
 use barrow_runtime::Environment;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -30,19 +30,6 @@ pub(crate) use slices::{Group, MAX_GROUP_BYTES};
 
 /// Only disks that seek get reads of this size, from readers whose read-ahead covers a wait.
 pub const MIN_LARGE_READ_BYTES: u64 = 2 << 20;
-
-/// A hard disk reads slower than this. It reports no more, because quicker reads came from a cache.
-pub const MAX_HARD_DISK_BYTES_PER_SECOND: u64 = 400_000_000;
-
-/// Whose share of the disk a job uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IoClass {
-    /// Small jobs that never wait behind shard transfers.
-    Metadata,
-    Client,
-    Repair,
-    Scrub,
-}
 
 /// The shard bytes that a job moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,8 +4,8 @@ use barrow_consensus::{AcceptorState, IndexEntry};
 use barrow_types::RegisterId;
 use barrow_types::encoding::encode_value;
 
+use super::RegisterVersion;
 use super::database::Database;
-use super::digests::RegisterVersion;
 use super::failure::Failure;
 use super::format::{MemberState, RegisterKey, decode_key, encode_key};
 use super::log::{LogFrame, RegisterMap};

@@ -10,6 +10,7 @@ use std::ops::{Bound, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use barrow_consensus::{AcceptorState, StartVector};
+use barrow_disk_types::{DigestTree, RegisterVersion};
 use barrow_types::encoding::Versioned;
 use barrow_types::{Limit, RegisterId, mark_rare_branch};
 use bytes::Bytes;
@@ -18,7 +19,6 @@ use redb::{AccessGuard, ReadTransaction, ReadableDatabase, ReadableTable, Table}
 
 use super::backend::{CheckedFile, rewrite_file};
 use super::batch::{Batch, RegisterDelta};
-use super::digests::{DigestTree, RegisterVersion};
 use super::failure::Failure;
 use super::format::{
     CORRUPT_DATABASE_PATH, INDEX_TABLE, IndexRow, LOG_DAMAGE_PATH, LOG_PATH, MEMBER_TABLE,
@@ -178,7 +178,7 @@ impl Database {
             redb,
             memory: Mutex::default(),
             log_offset: AtomicU64::new(frames_end),
-            digests: Mutex::new(DigestTree::new()),
+            digests: Mutex::new(DigestTree::default()),
             entry_counter: Mutex::new(EntryCounter::new(classifier)),
             member_state: Mutex::default(),
             is_voting: AtomicBool::new(false),

@@ -1,6 +1,7 @@
 //! The tables of the database, and the records in them.
 
 use barrow_consensus::{AcceptorState, Ballot, StartVector};
+pub(super) use barrow_disk_types::{IndexRow, RegisterKey};
 use barrow_types::RegisterId;
 use barrow_types::encoding::Versioned;
 use bytes::Bytes;
@@ -21,10 +22,6 @@ pub(super) const INDEX_TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::n
 /// Holds the [`MemberState`].
 pub(super) const MEMBER_TABLE: TableDefinition<(), &[u8]> = TableDefinition::new("member");
 
-/// A register id in reverse byte order. The first bytes of an id select the set, so only the last
-/// ones are uniform on one disk.
-pub(super) type RegisterKey = [u8; 32];
-
 pub(super) fn encode_key(RegisterId(mut bytes): RegisterId) -> RegisterKey {
     bytes.reverse();
     bytes
@@ -41,16 +38,6 @@ pub(super) struct StoredRegister(pub AcceptorState);
 impl Versioned for StoredRegister {
     const FORMAT_NAME: &str = "register";
     const FORMAT_VERSION: u8 = 1;
-}
-
-/// An index entry of the proposal that this disk holds for `register`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IndexRow {
-    pub key: Bytes,
-    pub summary: Bytes,
-    pub register: RegisterId,
-    /// The row is committed if a read quorum reports the same ballot here.
-    pub vote: Option<Ballot>,
 }
 
 #[derive(Serialize, Deserialize)]

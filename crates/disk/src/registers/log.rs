@@ -14,7 +14,7 @@ use barrow_consensus::AcceptorState;
 use barrow_types::encoding::{DecodeError, Versioned};
 use serde::{Deserialize, Serialize};
 
-use super::digests::RegisterVersion;
+use super::RegisterVersion;
 use super::format::RegisterKey;
 
 /// Bytes of registers that are kept after a read.

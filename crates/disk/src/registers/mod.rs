@@ -9,7 +9,6 @@ mod backend;
 mod batch;
 mod compatibility;
 mod database;
-mod digests;
 mod failure;
 mod format;
 mod growth;
@@ -28,6 +27,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use barrow_consensus::{AcceptorState, IndexEntry, Reply, Request, StartVector, Vote};
+pub use barrow_disk_types::{
+    DigestGroup, Digests, GroupTotals, IndexRow, IndexTotals, RegisterVersion,
+};
 use barrow_runtime::Environment;
 use barrow_types::RegisterId;
 use bytes::Bytes;
@@ -40,14 +42,12 @@ use crate::space::SpaceAccount;
 use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass};
 pub(crate) use compatibility::check_register_formats;
 use database::Database;
-pub use digests::{DigestGroup, Digests, RegisterVersion};
-pub use format::IndexRow;
 pub(crate) use format::{LOG_DAMAGE_PATH, LOG_PATH};
 pub use growth::DeletionPredicate;
 use growth::{GrowthLimit, MAX_FROZEN_LOG_SIZE, MAX_FROZEN_LOG_SIZE_WITH_COPIES};
 pub(crate) use read_only::{ReadOnlyRegisters, has_member_registers};
 pub use scan::ScanStep;
-pub use totals::{EntryClassifier, GroupTotals, IndexTotals};
+pub use totals::EntryClassifier;
 use writer::Writer;
 
 /// Notifications that a subscriber may fall behind by.

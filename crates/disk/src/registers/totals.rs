@@ -2,21 +2,11 @@
 //!
 //! Like the digests, they are updated with each write, kept in memory and rebuilt on opening.
 
-use std::collections::BTreeMap;
-
 use barrow_consensus::IndexEntry;
+use barrow_disk_types::IndexTotals;
 
 /// Returns the group in which an entry counts, if any, and its size.
 pub type EntryClassifier = fn(&IndexEntry) -> Option<(&[u8], u64)>;
-
-/// By group. A group without entries is absent.
-pub type IndexTotals = BTreeMap<Vec<u8>, GroupTotals>;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct GroupTotals {
-    pub entry_count: u64,
-    pub size: u64,
-}
 
 #[derive(Clone)]
 pub(super) struct EntryCounter {

@@ -4,78 +4,13 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+pub use barrow_disk_types::DeviceErrno;
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// An idle disk makes hundreds of operations in this time, so a faulty one fails again within it.
 const ERROR_WINDOW: Duration = Duration::from_mins(1);
-
-/// The errors with which Linux reports a faulty device or file system, for fault injection.
-///
-/// Buffered I/O mostly gets `EIO`, but direct I/O and fsync get the errno to which `blk_errors` in
-/// the kernel's `block/blk-core.c` maps the status of the request.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::EnumString,
-    strum::VariantArray,
-    strum::VariantNames,
-)]
-#[strum(ascii_case_insensitive)]
-#[allow(clippy::upper_case_acronyms, reason = "operators know these names from errno(3)")]
-pub enum DeviceErrno {
-    #[default]
-    EIO,
-    /// A medium error, such as a bad sector.
-    ENODATA,
-    /// The command has timed out.
-    ETIMEDOUT,
-    /// The command has exceeded its duration limit.
-    ETIME,
-    /// A transport error, such as that of a cable.
-    ENOLINK,
-    /// A critical error of the target.
-    EREMOTEIO,
-    /// The protection information does not match the data.
-    EILSEQ,
-    /// Another host has reserved the device.
-    EBADE,
-    /// The device is offline.
-    ENODEV,
-    /// The device has been removed.
-    ENXIO,
-    /// The metadata of the file system is corrupt.
-    EUCLEAN,
-    /// The metadata of the file system has a wrong checksum.
-    EBADMSG,
-}
-
-impl From<DeviceErrno> for io::Error {
-    fn from(errno: DeviceErrno) -> Self {
-        Self::from(match errno {
-            DeviceErrno::EIO => Errno::IO,
-            DeviceErrno::ENODATA => Errno::NODATA,
-            DeviceErrno::ETIMEDOUT => Errno::TIMEDOUT,
-            DeviceErrno::ETIME => Errno::TIME,
-            DeviceErrno::ENOLINK => Errno::NOLINK,
-            DeviceErrno::EREMOTEIO => Errno::REMOTEIO,
-            DeviceErrno::EILSEQ => Errno::ILSEQ,
-            DeviceErrno::EBADE => Errno::BADE,
-            DeviceErrno::ENODEV => Errno::NODEV,
-            DeviceErrno::ENXIO => Errno::NXIO,
-            DeviceErrno::EUCLEAN => Errno::UCLEAN,
-            DeviceErrno::EBADMSG => Errno::BADMSG,
-        })
-    }
-}
 
 /// Returns whether `error` shows a fault of the device or its file system.
 ///

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Once, OnceLock, Weak};
 
 use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
+use barrow_disk_types::reserve::get_reserve;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{
@@ -16,7 +17,6 @@ use rustix::fs::{
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{File, FileSystem, OpenMode, PREALLOCATED_BYTES, RootLock, Space, Watcher};
-use crate::space::get_reserve;
 
 /// A file is preallocated only if that takes at most this fraction of the free space.
 const MAX_GROWTH_DIVISOR: u64 = 16;

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use barrow_consensus::AcceptorState;
-use barrow_disk::DiskState;
-use barrow_disk::registers::IndexRow;
+use barrow_disk_types::{DiskState, IndexRow};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ReadCopies, ScanClaims};
 use barrow_protocol::records::{decode_record, parse_indexed_key};

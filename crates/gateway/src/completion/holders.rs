@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_protocol::messages::HINT_OFFER_INTERVAL;
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use barrow_disk::registers::IndexRow;
+use barrow_disk_types::IndexRow;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::RegisterRecord;
 use barrow_protocol::selection::{Position, Selection};

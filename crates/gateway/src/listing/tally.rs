@@ -1,6 +1,6 @@
 //! Combines the scans of the members of one set.
 
-use barrow_disk::registers::IndexRow;
+use barrow_disk_types::IndexRow;
 use barrow_protocol::messages::DiskScan;
 use barrow_protocol::selection::{Position, Selection};
 use barrow_types::READ_QUORUM;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_config::ConfigSummary;
-use barrow_disk::{DeviceErrno, DiskResult, FaultChange, STALL_THRESHOLD};
+use barrow_disk_types::{DeviceErrno, DiskResult, FaultChange, STALL_THRESHOLD};
 use barrow_types::{DiskId, Incarnation, MemberSet, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 

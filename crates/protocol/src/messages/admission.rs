@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_disk::{STALL_THRESHOLD, WriteEstimate};
+use barrow_disk_types::{STALL_THRESHOLD, WriteEstimate};
 use barrow_types::{MemberSet, NodeId, SET_SIZE, SetId, UploadId};
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,7 @@
 //! What a disk asks its peers. A peer answers while it catches up, but not while it is blank.
 
 use barrow_consensus::{AcceptorState, StartVector};
-use barrow_disk::Inventory;
-use barrow_disk::registers::{DigestGroup, Digests, RegisterVersion};
+use barrow_disk_types::{DigestGroup, Digests, Inventory, RegisterVersion};
 use barrow_types::{Limit, RegisterId, UploadRef};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

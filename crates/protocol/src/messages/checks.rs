@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::STALL_THRESHOLD;
+use barrow_disk_types::STALL_THRESHOLD;
 use barrow_types::{ManifestHash, PartInfo, SET_SIZE, Timestamp, UploadRef};
 use serde::{Deserialize, Serialize};
 

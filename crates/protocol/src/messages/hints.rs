@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_disk::STALL_THRESHOLD;
+use barrow_disk_types::STALL_THRESHOLD;
 use barrow_types::{NodeId, PartInfo, PartNumber, UploadRef};
 use serde::{Deserialize, Serialize};
 

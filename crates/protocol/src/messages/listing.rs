@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::registers::IndexRow;
+use barrow_disk_types::IndexRow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskResult, StoredShards};
+use barrow_disk_types::{DiskResult, StoredShards};
 use barrow_types::{Membership, UploadRef};
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! The load of a set, and the keys that it owns for other sets.
 
-use barrow_disk::STALL_THRESHOLD;
+use barrow_disk_types::STALL_THRESHOLD;
 use barrow_types::RegisterId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use barrow_disk::{Inventory, IoClass};
+use barrow_disk_types::{Inventory, IoClass};
 use barrow_types::{ManifestHash, PartInfo, UploadRef};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use barrow_disk::{IoClass, STALL_THRESHOLD, UndecodableParts};
+use barrow_disk_types::{IoClass, STALL_THRESHOLD, UndecodableParts};
 use barrow_types::{Incarnation, MemberSet, PartInfo, PartNumber, RegisterId, UploadId, UploadRef};
 use serde::{Deserialize, Serialize};
 

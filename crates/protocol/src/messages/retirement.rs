@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::DiskResult;
+use barrow_disk_types::DiskResult;
 use barrow_types::{DiskId, READ_QUORUM, Retirements, SetGeneration, SetId};
 use serde::{Deserialize, Serialize};
 

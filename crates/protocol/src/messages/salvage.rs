@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use barrow_consensus::{AcceptorState, StartVector};
-use barrow_disk::{DiskResult, Inventory};
+use barrow_disk_types::{DiskResult, Inventory};
 use barrow_types::{
     Incarnation, ManifestHash, MemberIndex, NodeId, PartInfo, RegisterId, SetGeneration, SetId,
     UploadRef,

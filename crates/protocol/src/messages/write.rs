@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
-use barrow_disk::{DiskError, DiskReport, Inventory};
+use barrow_disk_types::{DiskError, DiskReport, Inventory};
 use barrow_types::{
     MemberSet, PartInfo, PartNumber, PartVersion, Timestamp, UploadRef, WRITE_QUORUM,
 };

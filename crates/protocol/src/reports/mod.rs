@@ -11,7 +11,7 @@ mod uploads;
 
 use std::time::Duration;
 
-use barrow_disk::{DiskState, Space};
+use barrow_disk_types::{DiskState, Space};
 pub use barrow_runtime::WorkerStatus;
 use barrow_types::{SET_SIZE, SetId, WRITE_QUORUM};
 use serde::{Deserialize, Serialize};

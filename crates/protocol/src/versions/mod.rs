@@ -32,7 +32,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use barrow_disk::Inventory;
+use barrow_disk_types::Inventory;
 use barrow_types::{
     MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp,
     WRITE_QUORUM,

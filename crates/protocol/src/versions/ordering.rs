@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::Inventory;
+use barrow_disk_types::Inventory;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, PartVersion, READ_QUORUM, Timestamp};
 use serde::{Deserialize, Serialize};
 

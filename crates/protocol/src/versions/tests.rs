@@ -1,7 +1,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use barrow_disk::Inventory;
+use barrow_disk_types::Inventory;
 use barrow_types::{MemberIndex, PartInfo, PartVersion, SET_SIZE, Timestamp};
 
 use super::ordering::{

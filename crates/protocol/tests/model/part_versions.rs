@@ -8,7 +8,7 @@ mod overlaps;
 mod state;
 
 use barrow_consensus::{StartVector, Tally};
-use barrow_disk::Inventory;
+use barrow_disk_types::Inventory;
 use barrow_protocol::versions::{
     Resolution, find_highest_other, get_next_counter, may_commit, needs_markers, resolve_versions,
     select_markers,

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use barrow_disk::DiskReport;
+use barrow_disk_types::DiskReport;
 use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{ReadUploadLoad, ReserveUpload, UploadLoad};
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use barrow_config::StoreConfig;
-use barrow_disk::DiskReport;
+use barrow_disk_types::DiskReport;
 use barrow_protocol::envelope::{
     DEFAULT_CALL_TIMEOUT, DiskCall, DiskOutcome, MemberAddress, NodeCall, Rejection, StreamCall,
     encode_request,

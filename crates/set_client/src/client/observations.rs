@@ -6,7 +6,7 @@
 use std::future::ready;
 use std::time::Duration;
 
-use barrow_disk::{
+use barrow_disk_types::{
     DiskError, DiskLoad, DiskReport, DiskState, MAX_HARD_DISK_BYTES_PER_SECOND, WriteEstimate,
 };
 use barrow_protocol::StoreError;
@@ -403,7 +403,7 @@ impl SetClient {
 
 #[cfg(test)]
 mod tests {
-    use barrow_disk::ServiceRate;
+    use barrow_disk_types::ServiceRate;
 
     use super::*;
 

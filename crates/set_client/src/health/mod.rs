@@ -1,7 +1,7 @@
 //! Tells slow and failing disks from healthy ones. It is advice: safety never depends on it.
 //!
 //! A gateway of a large cluster sees each set too rarely to measure its disks. So each disk measures
-//! itself, and its [`WriteEstimate`] travels in every [`DiskReport`](barrow_disk::DiskReport). One
+//! itself, and its [`WriteEstimate`] travels in every [`DiskReport`](barrow_disk_types::DiskReport). One
 //! comparison of those, [`is_lagging`], is used at two time scales:
 //!
 //! - A write skips a disk that is *lagging* at that moment. A mistake costs only a hint.
@@ -14,7 +14,7 @@ pub(crate) mod selection;
 
 use std::time::Duration;
 
-use barrow_disk::WriteEstimate;
+use barrow_disk_types::WriteEstimate;
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE};
 
 /// A set slows down for a disk with this share of the median rate, and leaves a slower one behind.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::WriteEstimate;
+use barrow_disk_types::WriteEstimate;
 use barrow_types::{MemberIndex, MemberSet, SET_SIZE, UploadId, WRITE_QUORUM};
 
 use super::{SetHealth, compute_median_estimate, is_lagging};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::DiskState;
+use barrow_disk_types::DiskState;
 use barrow_protocol::messages::{HINT_OFFER_INTERVAL, MAX_HINT_SHARE_PERCENT, Ping};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};

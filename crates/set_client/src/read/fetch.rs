@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskError, IoClass};
+use barrow_disk_types::{DiskError, IoClass};
 use barrow_erasure::compute_block_crcs;
 use barrow_protocol::StoreError;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE};

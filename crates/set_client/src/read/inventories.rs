@@ -1,6 +1,6 @@
 //! Takes the inventories of an upload for a request that only reads.
 
-use barrow_disk::{DiskError, Inventory};
+use barrow_disk_types::{DiskError, Inventory};
 use barrow_protocol::envelope::{DiskCall, Rejection};
 use barrow_protocol::messages::ListReadableFiles;
 use barrow_types::{MemberIndex, MemberSet, UploadRef};

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_disk::{DiskError, Inventory, IoClass};
+use barrow_disk_types::{DiskError, Inventory, IoClass};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ListFiles;

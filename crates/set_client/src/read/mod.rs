@@ -21,7 +21,7 @@ pub(crate) mod window;
 
 use std::ops::Range;
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_protocol::StoreError;
 use barrow_types::{ObjectData, ObjectInfo, RegisterId, UploadRef};
 use bytes::Bytes;

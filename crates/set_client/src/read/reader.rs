@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_protocol::StoreError;
 use barrow_types::{Manifest, MemberSet, UploadRef};
 use bytes::Bytes;

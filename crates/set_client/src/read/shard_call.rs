@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskError, IoClass};
+use barrow_disk_types::{DiskError, IoClass};
 use barrow_protocol::envelope::{DiskOutcome, Rejection};
 use barrow_protocol::messages::ReadShard;
 use barrow_rpc::Stream;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskError, IoClass};
+use barrow_disk_types::{DiskError, IoClass};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Claim, ClaimShard};
 use barrow_protocol::versions::ResolvedPart;

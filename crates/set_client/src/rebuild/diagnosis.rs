@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_erasure::{CHECKSUM_SIZE, STORED_BLOCK_SIZE, ShardSegment};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiscardWrongShard, ExpectedBlock, RecordDecoding};

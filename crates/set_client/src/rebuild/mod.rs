@@ -19,7 +19,7 @@ pub(crate) mod undecodable;
 
 use std::time::Duration;
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::WriteRebuiltShard;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, UploadRef};

@@ -1,6 +1,6 @@
 //! Encodes a lost part again from its bytes, which come from outside the cluster.
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::WriteRebuiltShard;
 use barrow_types::{MemberSet, PartInfo, UploadRef};

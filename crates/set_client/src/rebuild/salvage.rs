@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use barrow_disk::IoClass;
+use barrow_disk_types::IoClass;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::WriteRebuiltShard;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, READ_QUORUM, UploadRef};

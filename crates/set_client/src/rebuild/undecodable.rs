@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use barrow_disk::{Inventory, IoClass};
+use barrow_disk_types::{Inventory, IoClass};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::ListSuspectedFiles;
 use barrow_protocol::reports::Availability;

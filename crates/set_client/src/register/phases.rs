@@ -6,7 +6,7 @@ use barrow_consensus::{
     Ballot, Commit, OutcomeExpired, Payload, Progress, Proposer, ReadRound, Reply, Request,
     StartVector,
 };
-use barrow_disk::DiskError;
+use barrow_disk_types::DiskError;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{Propose, ReadVote};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::DiskReport;
+use barrow_disk_types::DiskReport;
 use barrow_erasure::PartLayout;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use std::{array, mem};
 
 use barrow_admission::Permit;
-use barrow_disk::DiskError;
+use barrow_disk_types::DiskError;
 use barrow_erasure::ShardSegments;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CancelShard, Command, ShardTarget};

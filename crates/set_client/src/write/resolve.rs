@@ -5,7 +5,7 @@ use std::future::ready;
 use std::mem::take;
 use std::time::Duration;
 
-use barrow_disk::Inventory;
+use barrow_disk_types::Inventory;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record, ShardTarget};

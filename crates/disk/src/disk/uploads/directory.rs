@@ -133,7 +133,7 @@ impl DirectoryAccess<'_> {
         files.retain(|file| !state.unsynced.contains(file));
         let in_progress = std::mem::take(&mut state.inventory.in_progress);
         state.inventory = Inventory { in_progress, ..Inventory::default() };
-        files.iter().for_each(|file| state.inventory.set_presence(file, true));
+        files.iter().for_each(|file| file.set_presence(&mut state.inventory, true));
         Ok(files)
     }
 
@@ -190,7 +190,7 @@ impl DirectoryAccess<'_> {
         let mut state = self.directory.state.lock();
         for file in files {
             state.unsynced.remove(file);
-            state.inventory.set_presence(file, true);
+            file.set_presence(&mut state.inventory, true);
         }
         self.record_change();
         Ok(())
@@ -206,7 +206,7 @@ impl DirectoryAccess<'_> {
         remove_if_present(self.file_system, &file.get_path(self.directory.upload))?;
         let mut state = self.directory.state.lock();
         state.unsynced.remove(file);
-        state.inventory.set_presence(file, false);
+        file.set_presence(&mut state.inventory, false);
         Ok(())
     }
 
@@ -233,7 +233,7 @@ impl DirectoryAccess<'_> {
     /// Ensures that a later fsync, which may succeed without writing anything, cannot make `file`
     /// look durable. A file that was durable before the failure stays.
     fn revoke_file(&self, file: &UploadFile) {
-        let was_durable = self.directory.state.lock().inventory.contains_file(file);
+        let was_durable = file.is_listed_in(&self.directory.state.lock().inventory);
         if !was_durable && self.remove_file(file).is_err() {
             self.directory.state.lock().unsynced.insert(file.clone());
         }

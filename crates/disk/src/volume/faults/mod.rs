@@ -7,84 +7,16 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+pub use barrow_disk_types::{FaultChange, Faults};
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 
 pub use file_system::FaultyFileSystem;
 
 use self::capacity::Usage;
-use crate::{DeviceErrno, DiskError, DiskResult};
+use crate::{DeviceErrno, DiskResult};
 
 /// A transfer up to this size uses bandwidth, but is interleaved with larger ones.
 const SMALL_TRANSFER_SIZE: u64 = 16 << 10;
-const MAX_DELAY: Duration = Duration::from_hours(24);
-
-/// The faults of one disk. `None` injects nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Faults {
-    /// Added to each read, write and fsync.
-    pub latency: Option<Duration>,
-    /// Bytes per second, shared by reads and writes. Zero is unlimited.
-    pub bandwidth: Option<u64>,
-    /// How long each fsync occupies the disk, during which it transfers nothing. As on a hard disk,
-    /// repeating the fsync of an unchanged file takes no time.
-    pub sync_time: Option<Duration>,
-    /// The probability that a shard write is delayed, once, by `straggle_delay`.
-    pub straggle_rate: Option<f64>,
-    pub straggle_delay: Option<Duration>,
-    /// Blocks every operation until it is unset.
-    pub stall: Option<bool>,
-    /// The probability that an operation fails.
-    pub error_rate: Option<f64>,
-    /// The size of the disk in bytes.
-    pub capacity: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FaultChange {
-    /// A field that is `None` keeps its value.
-    Set(Faults),
-    Clear,
-}
-
-impl Faults {
-    pub fn validate_values(&self) -> DiskResult<()> {
-        for (name, rate) in [("straggle_rate", self.straggle_rate), ("error_rate", self.error_rate)]
-        {
-            if let Some(rate) = rate.filter(|rate| !(0.0..=1.0).contains(rate)) {
-                return Err(DiskError::InvalidArgument(format!("{name} {rate} is not in 0..=1")));
-            }
-        }
-        let delays = [
-            ("latency", self.latency),
-            ("sync_time", self.sync_time),
-            ("straggle_delay", self.straggle_delay),
-        ];
-        for (name, delay) in delays {
-            if let Some(delay) = delay.filter(|&delay| delay > MAX_DELAY) {
-                return Err(DiskError::InvalidArgument(format!(
-                    "{name} {delay:?} exceeds {MAX_DELAY:?}"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    fn fill_from(self, previous: Self) -> Self {
-        Self {
-            latency: self.latency.or(previous.latency),
-            bandwidth: self.bandwidth.or(previous.bandwidth),
-            sync_time: self.sync_time.or(previous.sync_time),
-            straggle_rate: self.straggle_rate.or(previous.straggle_rate),
-            straggle_delay: self.straggle_delay.or(previous.straggle_delay),
-            stall: self.stall.or(previous.stall),
-            error_rate: self.error_rate.or(previous.error_rate),
-            capacity: self.capacity.or(previous.capacity),
-        }
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Operation {

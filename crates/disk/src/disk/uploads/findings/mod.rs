@@ -12,8 +12,9 @@
 
 mod storage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+pub use barrow_disk_types::UndecodableParts;
 use barrow_types::{PartInfo, RegisterId, UploadRef};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
@@ -36,8 +37,6 @@ pub struct FailedRead {
     /// an audit of the upload finds.
     pub shard: Option<PartInfo>,
 }
-
-pub type UndecodableParts = BTreeMap<UploadRef, BTreeSet<PartInfo>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {

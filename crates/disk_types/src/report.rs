@@ -84,7 +84,7 @@ pub struct DiskReport {
 }
 
 /// Assumed until the first shard is durable. It is low because a body that has started stays.
-pub(crate) const INITIAL_BYTES_PER_SECOND: f64 = 1e6;
+pub const INITIAL_BYTES_PER_SECOND: f64 = 1e6;
 
 /// How a disk keeps up with the shards of clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,9 @@ use barrow_types::encoding::encode_value;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::format::RegisterKey;
+/// A register id in reverse byte order. The first bytes of an id select the set, so only the last
+/// ones are uniform on one disk.
+pub type RegisterKey = [u8; 32];
 
 const FAN_OUT: usize = 64;
 /// Bits of a key's first two bytes that do not select its range.
@@ -24,12 +26,12 @@ pub struct RegisterVersion {
 }
 
 impl RegisterVersion {
-    pub(super) fn is_behind(self, other: Self) -> bool {
+    pub fn is_behind(self, other: Self) -> bool {
         self.promised < other.promised || self.accepted < other.accepted
     }
 
     /// A register that was never written hashes to 0, like one that is absent.
-    pub(super) fn compute_hash(self, key: &RegisterKey) -> u64 {
+    pub fn compute_hash(self, key: &RegisterKey) -> u64 {
         if self == Self::default() {
             return 0;
         }
@@ -63,7 +65,7 @@ impl Digests {
 pub struct DigestGroup(u8);
 
 impl DigestGroup {
-    pub(super) fn list_differing_ranges(
+    pub fn list_differing_ranges(
         self,
         digests: &Digests,
         other: &Digests,
@@ -86,15 +88,17 @@ fn get_range_bounds(range_index: usize) -> RangeInclusive<RegisterKey> {
     first..=last
 }
 
-pub(super) struct DigestTree {
+pub struct DigestTree {
     range_digests: Vec<u64>,
 }
 
-impl DigestTree {
-    pub fn new() -> Self {
+impl Default for DigestTree {
+    fn default() -> Self {
         Self { range_digests: vec![0; FAN_OUT * FAN_OUT] }
     }
+}
 
+impl DigestTree {
     /// Adds `hash` to the range of `key`, or removes it if it was added before.
     pub fn toggle_hash(&mut self, key: &RegisterKey, hash: u64) {
         let range_index = u16::from_be_bytes([key[0], key[1]]) >> UNUSED_PREFIX_BITS;

@@ -43,7 +43,7 @@ pub enum DiskError {
 
 impl DiskError {
     /// The refusal of a change by an opening that has found its file system read-only.
-    pub(crate) fn from_read_only_opening() -> Self {
+    pub fn from_read_only_opening() -> Self {
         io::Error::from(Errno::ROFS).into()
     }
 
@@ -69,11 +69,11 @@ impl From<DecodeError> for DiskError {
     }
 }
 
-pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+pub fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-pub(crate) fn is_read_only(error: &io::Error) -> bool {
+pub fn is_read_only(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::ReadOnlyFilesystem
 }
 
