@@ -15,6 +15,15 @@ from programs import build_command, run_process
 from selenium import webdriver
 
 BUCKET = "masters"
+CLICK_CENTER = """(() => {
+    element.scrollIntoView({ block: "center" });
+    const { x, y, width, height } = element.getBoundingClientRect();
+    const target = document.elementFromPoint(x + width / 2, y + height / 2);
+    const isVisible = element.contains(target);
+    element.focus();
+    target.click();
+    return isVisible;
+})()"""
 
 
 @dataclass(frozen=True)
@@ -40,16 +49,40 @@ class Dashboard:
             error.add_note(f"expected {fragments} in {selector}: {self.get_texts(selector)[:20]}")
             raise
 
-    def find_element(self, selector: str) -> Any:
-        return self.browser.find_element("css selector", selector)
+    def evaluate_on_element(self, selector: str, expression: str) -> Any:
+        """Waits for an element, and returns the JavaScript `expression`, which calls it `element`.
+
+        One script finds and reads the element, because the page may replace it between two scripts.
+        """
+        script = f"""
+            const element = document.querySelector(arguments[0]);
+            return element && [{expression}];
+        """
+        results: list[Any] = []
+
+        def has_result() -> bool:
+            results.extend(self.browser.execute_script(script, selector) or [])
+            return bool(results)
+
+        wait_until(has_result)
+        return results[0]
+
+    def get_attribute(self, selector: str, name: str) -> str:
+        return str(self.evaluate_on_element(selector, f"element.getAttribute('{name}')"))
+
+    def get_box(self, selector: str) -> dict[str, float]:
+        return dict(self.evaluate_on_element(selector, "element.getBoundingClientRect().toJSON()"))
+
+    def find_static_element(self, element_id: str) -> Any:
+        """Returns an element of `index.html`, which the page never replaces."""
+        return self.browser.find_element("id", element_id)
 
     def click_element(self, selector: str) -> None:
-        element = self.find_element(selector)
-        self.browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", element)
-        element.click()
+        """Clicks on the element's center. A report can move it, so one script locates and clicks."""
+        assert self.evaluate_on_element(selector, CLICK_CENTER), f"{selector} is covered"
 
     def get_disk_condition(self, disk_id: str) -> str:
-        return str(self.find_element(f"[data-disk='{disk_id}']").get_attribute("data-condition"))
+        return self.get_attribute(f"[data-disk='{disk_id}']", "data-condition")
 
     def run_barrow(self, *arguments: str) -> str:
         """Returns the command's output. Only the reports may exit with an error."""

@@ -29,6 +29,10 @@ SUM_STORED_BYTES = """
 """
 
 
+def count_partial_bands(page):
+    return page.get_attribute("#chart .series-partial", "d").count("M")
+
+
 def test_page_follows_an_upload_and_the_loss_of_nodes():
     with open_dashboard("https") as page:
         wait_until(lambda: len(page.get_texts("#grid [data-condition=healthy]")) == 12)
@@ -75,8 +79,7 @@ def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node()
     def wait_for_graph():
         wait_until(lambda: page.browser.execute_script(SUM_STORED_BYTES) == 20_000_000)
         page.wait_for_text("#chart .rate-tick", "4.0 MB/s")
-        area = page.find_element("#chart .series-stored")
-        assert page.browser.execute_script("return arguments[0].getBBox().height", area) > 100
+        assert page.evaluate_on_element("#chart .series-stored", "element.getBBox().height") > 100
 
     with open_dashboard() as page:
         s3 = page.cluster.create_client()
@@ -91,7 +94,7 @@ def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node()
         page.wait_for_text("#chart .read-tick", "0 MB/s")
         wait_for_graph()
         for event_type in ("touchStart", "touchEnd"):
-            box = page.find_element("#chart").rect
+            box = page.get_box("#chart")
             points = [{"x": box["x"] + 100, "y": box["y"] + 50}] * (event_type == "touchStart")
             event = {"type": event_type, "touchPoints": points}
             page.browser.execute_cdp_cmd("Input.dispatchTouchEvent", event)
@@ -111,7 +114,7 @@ def test_totals_follow_an_expansion():
     with open_dashboard() as page:
         wait_until(lambda: page.get_texts("#permits") == ["0 / 96"])
         wait_until(lambda: len(page.browser.execute_script(LIST_SAMPLES)) >= 3)
-        partial_bands = page.find_element("#chart .series-partial").get_attribute("d").count("M")
+        partial_bands = count_partial_bands(page)
         options = ["--hosts=node{3..5}", "--disks=disk{0..3}", f"--base-port={find_base_port(6)}"]
         page.run_barrow("cluster", "expand", *options)
         wait_until(lambda: page.get_texts("#permits") == ["0 / 192"])
@@ -119,9 +122,7 @@ def test_totals_follow_an_expansion():
         wait_until(lambda: page.browser.execute_script(LIST_SAMPLES)[-1][1]["node_count"] == 6)
         page.browser.refresh()
         page.wait_for_text("#chart .rate-tick", "B/s")
-        assert page.find_element("#chart .series-partial").get_attribute("d").count("M") <= (
-            partial_bands + 1
-        )
+        assert count_partial_bands(page) <= partial_bands + 1
 
 
 def test_sums_that_lack_a_node_are_marked():
@@ -140,7 +141,7 @@ def test_sums_that_lack_a_node_are_marked():
             wait_until(lambda: page.get_texts("#ingest") == ["0 B/s"])
             page.wait_for_text("#chart .series-partial")
             assert count_samples(is_partial=True) >= 3
-            assert page.find_element("#chart .series-partial").get_attribute("d").count("M") >= 3
+            assert count_partial_bands(page) >= 3
 
 
 def test_long_keys_and_narrow_windows_keep_the_layout():
@@ -159,9 +160,9 @@ def test_long_keys_and_narrow_windows_keep_the_layout():
             metrics = {"width": width, "height": 844, "deviceScaleFactor": 1, "mobile": False}
             page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
             wait_until(lambda: page.browser.execute_script(FIND_OVERFLOWS) == [])
-            key = page.find_element("#uploads .key")
-            assert key.size["height"] < 50 and key.size["width"] > 150
-            assert page.find_element("#uploads .key-end").size["width"] > 70
+            box = page.get_box("#uploads .key")
+            assert box["height"] < 50 and box["width"] > 150
+            assert page.get_box("#uploads .key-end")["width"] > 70
         page.click_element("#uploads .key")
-        assert page.find_element("#uploads .key").size["height"] > 300
+        assert page.get_box("#uploads .key")["height"] > 300
         assert page.browser.execute_script(FIND_OVERFLOWS) == []

@@ -22,7 +22,7 @@ def test_backlog_shows_with_its_cause_until_it_is_delivered():
             s3.put_bucket_notification_configuration(
                 Bucket=BUCKET, NotificationConfiguration={"QueueConfigurations": [rule]}
             )
-            assert not page.find_element("#events-tile").is_displayed()
+            assert not page.find_static_element("events-tile").is_displayed()
 
             receiver.status = 500
             for key in ["a", "b", "c"]:

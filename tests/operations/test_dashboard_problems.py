@@ -191,7 +191,7 @@ def test_failed_requests_are_shown_and_are_not_ingest():
         page.wait_for_text("#health", "requests failing")
         page.wait_for_text("#failures", "3")
         assert page.get_texts("#ingest") == ["0 B/s"]
-        wait_until(lambda: page.find_element("#chart .series-failed").get_attribute("d"))
+        wait_until(lambda: page.get_attribute("#chart .series-failed", "d"))
         assert page.get_texts("#chart .rate-tick")[-1] == "1.0 kB/s"
 
         page.set_fault("all", "--capacity=2MB")
@@ -200,6 +200,10 @@ def test_failed_requests_are_shown_and_are_not_ingest():
 
 
 def test_fullness_is_shown_for_each_disk_and_set():
+    def get_background(disk_id):
+        expression = "getComputedStyle(element).backgroundImage"
+        return page.evaluate_on_element(f"[data-disk='{disk_id}']", expression)
+
     with open_dashboard() as page:
         s3 = page.cluster.create_client()
         s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(240_000_000))
@@ -208,9 +212,8 @@ def test_fullness_is_shown_for_each_disk_and_set():
         set_fullness(page, "node0/disk1", 0.5)
         wait_for_problem(page, "node0/disk0", "nearly full", "87% full")
         page.wait_for_text("#set-summary", "node0/disk0 at 87%")
-        for disk_id, expected in (("node0/disk0", "87%"), ("node0/disk1", "50%")):
-            cell = page.find_element(f"[data-disk='{disk_id}']")
-            wait_until(lambda: expected in cell.value_of_css_property("background-image"))  # noqa: B023
+        wait_until(lambda: "87%" in get_background("node0/disk0"))
+        wait_until(lambda: "50%" in get_background("node0/disk1"))
         # A set is as full as its second fullest disk, without that disk's reserve of 1/16.
         page.wait_for_text("[data-set='0']", "53%")
 

@@ -25,7 +25,7 @@ def test_any_of_400_uploads_is_found_and_a_dead_one_differs_from_a_running_one()
             uploads = list(executor.map(lambda key: start_upload(s3, key, 1000), keys))
         wait_until(lambda: len(page.get_texts("#uploads tr")) == UPLOAD_COUNT)
 
-        page.find_element("#search").send_keys("REEL-398")
+        page.find_static_element("search").send_keys("REEL-398")
         page.wait_for_text("#upload-count", "400", "1 found")
         assert page.get_texts("#uploads .key") == ["masters/reel-398"]
         page.click_element("#uploads .key")
@@ -59,11 +59,11 @@ def test_selected_text_and_disk_survive_refreshes_that_reorder_the_rows():
         s3 = page.cluster.create_client()
         start_upload(s3, "first", 2000)
         second = start_upload(s3, "second", 1000)
-        Select(page.find_element("#order")).select_by_value("largest")
+        Select(page.find_static_element("order")).select_by_value("largest")
         page.wait_for_text("#uploads tr:last-child", "masters/second", "1.0 kB")
         page.click_element("[data-disk='node1/disk2']")
-        key = page.find_element("#uploads tr:last-child .key")
-        page.browser.execute_script("getSelection().selectAllChildren(arguments[0])", key)
+        select_text = "getSelection().selectAllChildren(element)"
+        page.evaluate_on_element("#uploads tr:last-child .key", select_text)
 
         s3.upload_part(**second, PartNumber=2, Body=bytes(5000))
         start_upload(s3, "third", 9000)
@@ -86,7 +86,7 @@ def test_list_of_keys_at_risk_says_that_it_is_cut():
 def test_upload_is_found_by_its_url_and_its_key_keeps_its_order():
     with open_dashboard() as page:
         start_upload(page.cluster.create_client(), "reel\u202evom.exe", 1000)
-        page.find_element("#search").send_keys("s3://masters/reel")
+        page.find_static_element("search").send_keys("s3://masters/reel")
         expected = r"masters/reel\u{202e}vom.exe"
         page.wait_for_text("#uploads .key", expected)
         assert expected in page.run_barrow("admin", "uploads")

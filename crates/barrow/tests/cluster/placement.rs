@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request, Upload};
 use barrow_config::Config;
-use barrow_testkit::{Cluster, wait_until};
+use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -27,8 +27,11 @@ struct Site {
 impl Site {
     async fn start(node_count: usize, disks_per_node: usize) -> Result<Self> {
         let builder = configure_cluster().with_nodes(node_count);
-        let (cluster, client) =
-            start_cluster_with(builder.with_disks_per_node(disks_per_node)).await?;
+        Self::start_with(builder.with_disks_per_node(disks_per_node)).await
+    }
+
+    async fn start_with(builder: ClusterBuilder) -> Result<Self> {
+        let (cluster, client) = start_cluster_with(builder).await?;
         cluster.wait_until_healthy().await?;
         Ok(Self { config: Config::load_file(&cluster.config_path)?, cluster, client })
     }
@@ -81,6 +84,14 @@ impl Site {
         })
         .await?;
         read_load("free_bytes").await
+    }
+
+    /// Stores the empty `key` on its home. PutObject alone moves such a key if another set seems
+    /// better, as one does after a late reply or while it has more free space.
+    async fn put_object_on_home(&self, key: &str, content: Content) -> Result<()> {
+        self.client.put_object(BUCKET, key, "stored in its register").await?;
+        self.client.put_object(BUCKET, key, content).await?;
+        Ok(())
     }
 
     /// Creates an upload of the empty `key` on `owner`, by making the other sets busy.
@@ -288,7 +299,9 @@ async fn idle_cluster_places_masters_on_sets_with_twelve_live_disks() -> Result<
 
 #[tokio::test]
 async fn new_keys_leave_a_full_home() -> Result<()> {
-    let site = Site::start(12, 2).await?;
+    // With more samples, keys would leave the home long before it is full.
+    let builder = configure_cluster().with_setting("placement.sample_count", 1);
+    let site = Site::start_with(builder.with_disks_per_node(2)).await?;
     site.set_disk_capacity(0, 32 * MIB).await?;
     let content = Content::new(1, 4096 * KIB);
     // These are larger than the set.
@@ -314,7 +327,7 @@ async fn new_keys_leave_a_home_that_has_used_half_of_its_reserve() -> Result<()>
 pub async fn write_new_keys_of_full_home(used_reserve_bytes: u64) -> Result<()> {
     let site = Site::start(12, 2).await?;
     let (client, mut keys) = (&site.client, site.list_keys("master", 0));
-    client.put_object(BUCKET, &keys.next().unwrap(), Content::new(1, 8 * 20 * MIB)).await?;
+    site.put_object_on_home(&keys.next().unwrap(), Content::new(1, 8 * 20 * MIB)).await?;
     site.cluster.wait_until_healthy().await?;
     let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
     site.set_disk_capacity(0, 32 * MIB - free_bytes - used_reserve_bytes).await?;
@@ -330,7 +343,7 @@ async fn new_keys_leave_headroom_and_wait_for_the_set_that_has_space() -> Result
     let client = site.create_single_attempt_client(site.list_nodes(0)[0])?;
     let mut keys = site.list_keys("master", 0);
     let existing_key = keys.next().unwrap();
-    client.put_object(BUCKET, &existing_key, Content::new(1, 8 * 20 * MIB)).await?;
+    site.put_object_on_home(&existing_key, Content::new(1, 8 * 20 * MIB)).await?;
     site.cluster.wait_until_healthy().await?;
     let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
     site.set_disk_capacity(0, 32 * MIB - free_bytes + 900 * KIB).await?;
@@ -397,7 +410,7 @@ async fn download_from_stalled_set(
     let upload = site.create_upload_on(&master_key, 1).await?;
     let part = site.client.upload_part(&upload, 1, Content::new(2, 8 * MIB)).await?;
     site.client.complete_upload(&upload, &[part]).await?;
-    site.client.put_object(BUCKET, &healthy_key, content).await?;
+    site.put_object_on_home(&healthy_key, content).await?;
     site.cluster.wait_until_healthy().await?;
     let disks = site.list_disks(1);
     try_join_all(
@@ -478,10 +491,7 @@ async fn new_masters_avoid_a_set_whose_ninth_disk_is_full() -> Result<()> {
 async fn put_object_of_a_new_key_avoids_a_degraded_home() -> Result<()> {
     let builder = configure_cluster().with_nodes(6).with_disks_per_node(4);
     // The healthy set is drawn at random, and this many draws do not miss it.
-    let builder = builder.with_setting("placement.sample_count", "40");
-    let (cluster, client) = start_cluster_with(builder).await?;
-    let site = Site { config: Config::load_file(&cluster.config_path)?, cluster, client };
-    site.cluster.wait_until_healthy().await?;
+    let site = Site::start_with(builder.with_setting("placement.sample_count", 40)).await?;
     for disk in &site.list_disks(0)[..2] {
         site.cluster.set_fault(disk, "--error-rate 1").await?;
     }
