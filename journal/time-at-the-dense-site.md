@@ -130,3 +130,8 @@ nothing any more. But 8% of the masters still have 9 holders, a part still takes
 | A moving fault beside a lost node | 65% in the steady state, where one set alone [reaches 85%](lagging-disks.md). A node delivers 10.9 hints a second, twice what those faults cause by arithmetic | Two changes followed this run. A local imitation with one set stayed at 66% |
 | Unknown sizes at Create | The largest set has 1.38 times the mean even with equal counts | It needs masters that span sets |
 | Calls | 179 for each part, and 5,400 a second for each node even while the load fades | Not attributed. Admission makes 4 of them |
+
+## Restarts, spares and power loss
+
+The question: one machine has shown each of these on a few sets. A dense node is in 58 sets, so its `can-stop` needs all of them to agree at once, its catch-up runs 58 times
+in parallel, and its loss starts 58 moves. Only separate machines can show whether that still works at saturation, and only they can lose power.

@@ -66,11 +66,8 @@ def prepare_bucket(site: Site, options: argparse.Namespace) -> None:
             options.start,
             lambda: site.run_command("cluster", "format").returncode == 0,
         )
-        if options.plain_bucket:
-            require_request("", "-XPUT")
-        else:
-            require_request("", "-XPUT", "--header", "x-amz-bucket-object-lock-enabled: true")
-            require_request("?object-lock=", "-XPUT", "--data-binary", LOCK_CONFIGURATION)
+        require_request("", "-XPUT", "--header", "x-amz-bucket-object-lock-enabled: true")
+        require_request("?object-lock=", "-XPUT", "--data-binary", LOCK_CONFIGURATION)
     require_request("", "--head")
 
 
@@ -129,7 +126,6 @@ def main() -> None:
     parser.epilog = "Other options go to `barrow bench`."
     parser.add_argument("--hosts", type=int, required=True, help="count of client hosts")
     parser.add_argument("--index", type=int, required=True, help="this host's index among them")
-    parser.add_argument("--plain-bucket", action="store_true", help="no versions, no object lock")
     parser.add_argument("--direct", action="store_true", help="use no load balancer")
     options, bench_options = parser.parse_known_args()
     options.bench_options = bench_options

@@ -32,6 +32,8 @@ class Faults:
     dead_disk_count: int = 0
     # Sets in which the slow disk changes every 20 to 30 s.
     moving_fault_count: int = 0
+    # Sets in which a random disk stalls for 1 to 5 s, at a random time in every 20 s.
+    stalling_fault_count: int = 0
     # Disks with a fault that `barrow bench sweep` draws.
     random_disk_count: int = 0
     # Sets at a tenth of their speed.
@@ -40,6 +42,8 @@ class Faults:
     has_starved_node: bool = False
     # When a node restarts with empty disks.
     replacement_second: int | None = None
+    # From when the nodes restart in turn, as in the runbook.
+    restart_second: int | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -99,6 +103,27 @@ EXPERIMENTS = {
     # A generation of masters takes 60 s.
     "dense-steady": dataclasses.replace(
         DENSE, parts_per_master="24-72", release_second=220, duration_seconds=170, warmup_seconds=70
+    ),
+    # Half the bytes of `dense-steady`, so that the disks last twice as long.
+    "dense-restart": dataclasses.replace(
+        DENSE,
+        parts_per_master="48-144",
+        release_second=400,
+        duration_seconds=350,
+        warmup_seconds=60,
+        part_size=512 * KIB,
+        disk_bytes_per_s=610_000,
+        faults=Faults(stalling_fault_count=174, restart_second=50),
+    ),
+    # The operator destroys a node, cuts off a rack and cuts the power meanwhile.
+    "dense-operations": dataclasses.replace(
+        DENSE,
+        parts_per_master="24-72",
+        release_second=390,
+        duration_seconds=330,
+        part_size=256 * KIB,
+        disk_bytes_per_s=200_000,
+        faults=Faults(),
     ),
     # Light enough for five nodes on one machine.
     "scaling": Experiment(

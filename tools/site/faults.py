@@ -13,6 +13,7 @@ from experiments import Experiment, Site
 SLOW_DISK_RATIO = 78
 SLOW_SET_RATIO = 10
 MAX_BAD_DISKS_PER_SET = 3
+STALL_PERIOD_S, MAX_STALL_S = 20, 5
 UNCAPPED_BYTES_PER_S = 10**9
 
 
@@ -34,11 +35,13 @@ class Condition:
             f"--straggle-rate={self.straggle_rate}",
             f"--straggle-delay={self.straggle_seconds * 1000:.0f}ms",
             f"--error-rate={self.error_rate}",
+            f"--stall={json.dumps(self.is_stalled)}",
         ]
 
 
 DEAD = Condition(error_rate=1)
 SLOW = Condition(speed_share=1 / SLOW_DISK_RATIO)
+STALLED = Condition(is_stalled=True)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -54,7 +57,12 @@ class DiskFault:
             return None
         if self.kind == "constant":
             return first_member
-        step = int(second - self.start_second) // self.period_seconds
+        step, offset = divmod(int(second - self.start_second), self.period_seconds)
+        if self.kind == "irregular":
+            generator = random.Random(f"{self.start_second} {step}")
+            start = generator.randrange(self.period_seconds - MAX_STALL_S)
+            is_active = start <= offset < start + generator.randint(1, MAX_STALL_S)
+            return generator.randrange(12) if is_active else None
         if self.kind == "moving":
             return (first_member + step) % 12
         return None if step % 2 else first_member
@@ -86,6 +94,10 @@ class FaultPlan:
         pending += [
             DiskFault(SLOW, -generator.uniform(0, 20), "moving", generator.randint(20, 30))
             for _ in range(faults.moving_fault_count)
+        ]
+        pending += [
+            DiskFault(STALLED, -generator.uniform(0, 20), "irregular", STALL_PERIOD_S)
+            for _ in range(faults.stalling_fault_count)
         ]
         pending += [DiskFault(DEAD)] * faults.dead_disk_count
         if faults.random_disk_count:
@@ -130,8 +142,4 @@ class FaultPlan:
         if is_released:
             condition = Condition(error_rate=condition.error_rate)
             bytes_per_s = UNCAPPED_BYTES_PER_S
-        options = condition.list_options(bytes_per_s)
-        # Only random faults stall a disk. 0.1.0 runs the others, and its `--stall` takes no value.
-        if self.experiment.faults.random_disk_count:
-            options.append(f"--stall={json.dumps(condition.is_stalled)}")
-        return options
+        return condition.list_options(bytes_per_s)

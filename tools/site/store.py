@@ -23,10 +23,12 @@ from experiments import (
     sleep_until,
 )
 from faults import FaultPlan
-from samples import append_sample
+from samples import append_sample, scrape_metrics
 
 SAMPLE_INTERVAL_S = 5
 POLL_INTERVAL_S = 0.25
+RESTART_POLL_INTERVAL_S = 2
+REQUEST_COUNTER = "barrow_s3_requests_total"
 # A starved node runs and pauses in turn for these times.
 STARVED_RUN_S, STARVED_PAUSE_S = 0.01, 0.09
 
@@ -81,6 +83,31 @@ class Node:
             self.process.send_signal(signal.SIGCONT)
             time.sleep(STARVED_RUN_S)
 
+    def wait_for_restart(self, node: dict[str, Any]) -> None:
+        """Return when a counter of `node` falls, which only its restart causes."""
+        last_count = 0.0
+        while True:
+            time.sleep(RESTART_POLL_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                sample = scrape_metrics(self.site, node)
+                count = sum(sample[name] for name in sample if name.startswith(REQUEST_COUNTER))
+                if count < last_count:
+                    return
+                last_count = count
+
+    def restart_in_turn(self, start_second: int) -> None:
+        """Run this node's step of the runbook's loop, after the previous node has run its own."""
+        sleep_until(self.options.start + start_second)
+        arguments = ["admin", "can-stop", self.name, "--wait=1h"]
+        if index := self.site.nodes.index(self.config):
+            self.wait_for_restart(self.site.nodes[index - 1])
+            arguments.append(f"--after={self.site.nodes[index - 1]['name']}")
+        print(f"{self.get_second():.1f} s", *arguments, flush=True)
+        result = self.site.run_command(*arguments)
+        print(f"{self.get_second():.1f} s can-stop:", result.stdout, result.stderr, flush=True)
+        if result.returncode == 0:
+            self.process.terminate()
+
     def record_samples(self) -> None:
         while True:
             time.sleep(SAMPLE_INTERVAL_S)
@@ -94,6 +121,8 @@ class Node:
             return self.kill_process()
         if self.name == plan.starved_node:
             start_thread(self.starve_process, plan.experiment.release_second)
+        if plan.experiment.faults.restart_second is not None:
+            start_thread(self.restart_in_turn, plan.experiment.faults.restart_second)
         start_thread(self.record_samples)
         # One command for each of 5,760 disks would overload the hosts.
         if plan.experiment.has_shared_cap:
@@ -109,6 +138,7 @@ class Node:
                     self.kill_process()
                     self.empty_disks()
                 if self.process.poll() is not None:
+                    print(f"{self.get_second():.1f} s", self.name, "starts", flush=True)
                     self.start_process()
                 list(executor.map(lambda disk: self.apply_fault(plan, disk), disks))
                 time.sleep(POLL_INTERVAL_S)
