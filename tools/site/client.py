@@ -104,6 +104,7 @@ def list_load_options(site: Site, options: argparse.Namespace) -> list[str]:
         "clients": round(site.disk_count / SET_SIZE * experiment.clients_per_set / options.hosts),
         "part-size": experiment.part_size,
         "parts": experiment.parts_per_master,
+        "link-speeds": ",".join(map(str, experiment.list_link_speeds())) or None,
         "output": options.output_directory / f"client{options.index}.json",
     }
     if experiment.has_readers:

@@ -16,6 +16,7 @@ SITE_DISK_COUNT = 48 * SET_SIZE
 SITE_READER_COUNT = 96
 DATA_SHARD_FRACTION = 8 / 12
 KIB = 1 << 10
+FULL_PART_SIZE = 64 << 20
 DEFAULT_S3_PORT = 9000
 # Seconds before the load at which the hosts read the layout, the faults begin, and the readers'
 # objects are uploaded. Placement would remember the rate of an upload before the caps.
@@ -58,10 +59,17 @@ class Experiment:
     part_size: int = 4096 * KIB
     # The parts in flight then take 14 s to write, as at full size.
     disk_bytes_per_s: int = 5_000_000
+    # The clients get these in turn, scaled like `part_size`. Without any, their links are unlimited.
+    link_gbits_per_s: tuple[int, ...] = ()
     has_readers: bool = True
     # One command caps all disks. A node that restarts then has no cap.
     has_shared_cap: bool = False
     faults: Faults = Faults()
+
+    def list_link_speeds(self) -> list[int]:
+        """Return the scaled bytes per second of the clients' links."""
+        scale = self.part_size / FULL_PART_SIZE
+        return [round(gbits * 1e9 / 8 * scale) for gbits in self.link_gbits_per_s]
 
     def compute_roofline(self, disk_count: int) -> float:
         """Return the bytes per second that healthy disks allow."""
@@ -77,6 +85,7 @@ DENSE = Experiment(
     clients_per_set=2000 / 174,
     part_size=1024 * KIB,
     disk_bytes_per_s=1_220_000,
+    link_gbits_per_s=(1, 10, 10, 25, 100),
     faults=Faults(
         straggle_rate=0.03,
         slow_disk_count=20,

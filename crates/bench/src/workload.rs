@@ -1,5 +1,6 @@
 //! The description of a load.
 
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ pub(crate) struct Workload {
     /// Start no part after this time. Masters in progress complete with the parts they have
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
+    /// Comma-separated bytes per second that clients can send, which are assigned to them in turn
+    #[arg(long, value_name = "SIZES", value_delimiter = ',', value_parser = parse_link_speed)]
+    pub link_speeds: Vec<NonZeroU64>,
     /// Choose keys that pin the clients evenly to the sets of a cluster with `placement.sample_count = 1`
     #[arg(long)]
     pub balance_sets: bool,
@@ -83,6 +87,10 @@ pub(crate) fn build_count_parser(minimum: u64) -> RangedU64ValueParser<usize> {
 fn parse_size(text: &str) -> Result<u64, String> {
     let size = Some(text.parse::<ByteSize>()?.0).filter(|size| (1..=MAX_PART_SIZE).contains(size));
     size.ok_or_else(|| format!("expected a size from 1 B to {}", ByteSize(MAX_PART_SIZE)))
+}
+
+fn parse_link_speed(text: &str) -> Result<NonZeroU64, String> {
+    NonZeroU64::new(text.parse::<ByteSize>()?.0).ok_or_else(|| "expected at least 1 B".to_owned())
 }
 
 pub(crate) fn parse_skew(text: &str) -> Result<f64, String> {

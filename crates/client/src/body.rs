@@ -13,6 +13,8 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::link::Link;
+
 const TRICKLE_WRITES_PER_SECOND: u64 = 10;
 
 pub(crate) type Chunks = Box<dyn Iterator<Item = Bytes> + Send>;
@@ -54,10 +56,18 @@ pub(crate) fn build_body(
     chunks: Chunks,
     continue_timeout: Option<Duration>,
     fault: Option<BodyFault>,
+    link: Option<Arc<Link>>,
     signals: Arc<BodySignals>,
 ) -> RequestBody {
-    let sender =
-        BodySender { chunks, pending: Bytes::new(), offset: 0, continue_timeout, fault, signals };
+    let sender = BodySender {
+        chunks,
+        pending: Bytes::new(),
+        offset: 0,
+        continue_timeout,
+        fault,
+        link,
+        signals,
+    };
     let frames = stream::unfold(sender, |mut sender| async {
         Some((sender.take_chunk().await?.map(Frame::data), sender))
     });
@@ -83,6 +93,7 @@ struct BodySender {
     offset: u64,
     continue_timeout: Option<Duration>,
     fault: Option<BodyFault>,
+    link: Option<Arc<Link>>,
     signals: Arc<BodySignals>,
 }
 
@@ -91,6 +102,9 @@ impl BodySender {
         self.signals.wait_for_continue(self.continue_timeout.take()).await;
         if self.pending.is_empty() {
             self.pending = self.chunks.next()?;
+            if let Some(link) = &self.link {
+                link.transmit_bytes(self.pending.len() as u64).await;
+            }
         }
         Some(self.apply_fault().await.map(|length| {
             self.offset += length;

@@ -1,6 +1,7 @@
 //! Attempts, backoff and the choice of endpoint.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::body::{BodySignals, RequestBody, build_body};
 use crate::connection::{ConnectionPool, build_tls_config};
+use crate::link::Link;
 use crate::retry_quota::RetryQuota;
 use crate::signing::sign_request;
 use crate::{ClientOptions, Endpoint, Error, Request, Response, Result, StreamingResponse};
@@ -35,6 +37,7 @@ pub struct Client {
     next_pool_index: Arc<AtomicUsize>,
     statistics: Arc<Mutex<Statistics>>,
     retry_quota: Option<Arc<RetryQuota>>,
+    link: Option<Arc<Link>>,
 }
 
 impl Client {
@@ -54,6 +57,7 @@ impl Client {
             next_pool_index: Arc::default(),
             statistics: Arc::default(),
             retry_quota: None,
+            link: None,
             options: Arc::new(options),
         })
     }
@@ -73,6 +77,11 @@ impl Client {
     /// Returns a clone whose retries are limited by a full quota of its own, as a new SDK client's are.
     pub fn with_new_retry_quota(&self) -> Self {
         Self { retry_quota: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Returns a clone whose bodies, with those of its own clones, share `bytes_per_second`.
+    pub fn with_link_speed(&self, bytes_per_second: NonZeroU64) -> Self {
+        Self { link: Some(Arc::new(Link::new(bytes_per_second))), ..self.clone() }
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -150,7 +159,8 @@ impl Client {
         let signals = Arc::new(BodySignals::default());
         let continue_timeout = request.expects_continue.then_some(options.continue_timeout);
         let message = sign_request(request, &pool.endpoint, options).await?.map(|chunks| {
-            build_body(chunks, continue_timeout, request.body_fault.clone(), signals.clone())
+            let (fault, link) = (request.body_fault.clone(), self.link.clone());
+            build_body(chunks, continue_timeout, fault, link, signals.clone())
         });
         self.send_message(pool, message, signals).await
     }

@@ -12,6 +12,7 @@ mod client;
 mod connection;
 mod content;
 mod error;
+mod link;
 mod multipart;
 mod objects;
 mod options;

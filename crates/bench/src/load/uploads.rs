@@ -18,6 +18,10 @@ const DELAY_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 impl LoadState {
     pub(super) async fn run_uploader(self: Arc<Self>, client_index: usize) {
+        let client = match self.workload.link_speeds.iter().cycle().nth(client_index) {
+            Some(&speed) => self.upload_client.with_link_speed(speed),
+            None => self.upload_client.clone(),
+        };
         for master_index in 0..self.workload.get_masters_per_client() {
             if self.stop.is_cancelled() {
                 break;
@@ -30,7 +34,7 @@ impl LoadState {
                 start_seconds: self.start.elapsed().as_secs_f64(),
                 ..Master::default()
             };
-            let result = self.upload_master(&mut master).await;
+            let result = self.upload_master(&client, &mut master).await;
             master.end_seconds = self.start.elapsed().as_secs_f64();
             master.outcome = if result.is_ok() { Outcome::Completed } else { Outcome::Failed };
             master.error = result.as_ref().err().map(|error| format!("{error:#}"));
@@ -59,13 +63,13 @@ impl LoadState {
         Some(self.map.as_ref()?.get_set(register).0)
     }
 
-    async fn upload_master(self: &Arc<Self>, master: &mut Master) -> Result<()> {
+    async fn upload_master(self: &Arc<Self>, client: &Client, master: &mut Master) -> Result<()> {
         // Each master stands for one run of a stock client.
-        let (client, workload) = (&self.upload_client.with_new_retry_quota(), &self.workload);
+        let (client, workload) = (&client.with_new_retry_quota(), &self.workload);
         let part_count = fastrand::u64(workload.parts.clone());
         let content = Content::new(master.seed, part_count * workload.part_size);
         if part_count == 1 {
-            return self.put_master(master, content).await;
+            return self.put_master(client, master, content).await;
         }
         let create = client.create_upload(&workload.bucket, &master.key);
         let upload = Arc::new(self.time_request(Operation::Create, create).await?);
@@ -84,8 +88,13 @@ impl LoadState {
         result.map(drop)
     }
 
-    async fn put_master(&self, master: &mut Master, content: Content) -> Result<()> {
-        let client = self.upload_client.with_new_statistics();
+    async fn put_master(
+        &self,
+        client: &Client,
+        master: &mut Master,
+        content: Content,
+    ) -> Result<()> {
+        let client = client.with_new_statistics();
         let put = client.put_object(&self.workload.bucket, &master.key, content);
         let result = self.time_request(Operation::Put, put).await;
         self.record_attempts(&client);
