@@ -135,3 +135,47 @@ nothing any more. But 8% of the masters still have 9 holders, a part still takes
 
 The question: one machine has shown each of these on a few sets. A dense node is in 58 sets, so its `can-stop` needs all of them to agree at once, its catch-up runs 58 times
 in parallel, and its loss starts 58 moves. Only separate machines can show whether that still works at saturation, and only they can lose power.
+
+The build is a7d4986e. From here on, a fifth of the clients have links of 1 Gbit/s, and the others of 10, 25 and 100, all scaled like the parts. We forgot to scale `s3.min_body_rate`
+with them, so 0.06 to 0.5% of the attempts got `RequestTimeout`. `prepare.py` now scales it.
+
+### A rolling restart beside irregular stalls
+
+`dense-restart` has parts of 512 KiB, a 128th of the full size. Every set has a stall of 1 to 5 s in every 20 s, which costs each disk 1.3% of its time. No master of 6,120 failed.
+
+| | Measured | Target |
+|---|---|---|
+| Goodput | 84.6% of the roofline | 85% |
+| Masters with 12, 11, 10 and 9 holders | 75.5, 20.4, 3.7 and 0.4% | 95% with 11 or 12 |
+| p99 time per GB over the median | 1.45 | 1.3 |
+
+Only 3 nodes restarted during the 300 s of load, so a whole round would take over an hour. With the load gone, a node took 8 s.
+
+| Step of a restart at saturation | Seconds | Waiting for |
+|---|---|---|
+| `can-stop` | 7, 18, 28, 93 | The previous node's catch-up, for 17 to 30 s. Then a few sets with open uploads that would have had 7 or 8 holders |
+| The stop | 60, 60, 60 | `cluster.drain_timeout`, although queued parts wait only 20 s |
+| The start | Under 1 | |
+
+Every gateway held 19.5 MB of hints throughout, and 28% of the parts created one. So the backlog did not drain between stalls.
+
+### Spares, a rack and a power loss
+
+`dense-operations` has parts of 256 KiB and disks of 200 kB/s, as directories on the machines' real disks. `repair.spare_delay` is 30 s.
+
+| Second | Event | Goodput afterwards | Result |
+|---|---|---|---|
+| 0 | | 87% | |
+| 33 | A machine is destroyed | 82 to 84% | No master fails |
+| 63 to 86 | Spares take over its 58 members | 68 to 73% | No command. They refill at 39% of their rate in the mean |
+| 143 to 213 | A rack of 3 machines is cut off | 69 to 78% | No spare is used, and no master fails |
+| 268 | All 35 machines lose power for 5 s | 68 to 74% from second 290 | 746 masters fail: 592 with 3 attempts, and 154 with 20 whose retry quota ran out |
+| 330 to 390 | The load ends, and the caps are lifted | | All 6,328 objects have 12 holders by second 431, with no command |
+
+All 6,248 completed masters read back exactly. No client sends an acknowledged part again and no Complete got `InvalidPart`, so none of their parts was lost.
+
+**The site did not recover under load.** From second 290 to 360 there was no fault, yet goodput stayed at 70%, and the holders to restore rose from 3,225 to 4,637. Over the run, 57% of the parts
+created a hint, and 37% of those were evicted. 14, 40, 35 and 12% of the masters were published with 12, 11, 10 and 9 holders. Our guess is a loop: a disk that is being repaired falls behind, is skipped, and
+then needs more repair.
+
+Status was wrong twice. After the rack's return it said that repair could not finish, and during the cut it showed open uploads with no holder, which later completed.
