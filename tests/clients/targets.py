@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import subprocess
 import threading
@@ -81,6 +82,21 @@ class Link(ThreadingTCPServer):
         self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
         self.sent_bytes = 0
         self.byte_limit = float("inf")
+        self.delay_patterns: dict[bytes, bool] = {}
+        """The link breaks the connection of the next request that starts with each pattern, and keeps
+        that request. If the value is true, the target gets its head, and only the body is kept."""
+        self.delayed_requests: list[tuple[socket.socket, bytes]] = []
+
+    def connect_to_target(self) -> socket.socket:
+        return socket.create_connection(("127.0.0.1", self.target_port))
+
+    def deliver_delayed_requests(self) -> None:
+        """Returns once the target has answered or closed each."""
+        while self.delayed_requests:
+            target, data = self.delayed_requests.pop()
+            with target, suppress(OSError):
+                target.sendall(data)
+                target.recv(BUFFER_SIZE)
 
 
 class LinkConnection(BaseRequestHandler):
@@ -88,12 +104,31 @@ class LinkConnection(BaseRequestHandler):
 
     def handle(self) -> None:
         link = self.server
-        with socket.create_connection(("127.0.0.1", link.target_port)) as target, suppress(OSError):
+        with link.connect_to_target() as target, suppress(OSError):
             threading.Thread(target=self.forward_responses, args=[target], daemon=True).start()
             while (data := self.request.recv(BUFFER_SIZE)) and link.sent_bytes < link.byte_limit:
+                if self.delay_request(data):
+                    break
                 link.sent_bytes += len(data)
                 target.sendall(data)
             target.shutdown(socket.SHUT_RDWR)
+
+    def delay_request(self, data: bytes) -> bool:
+        link = self.server
+        pattern = next((it for it in list(link.delay_patterns) if data.startswith(it)), None)
+        if pattern is None:
+            return False
+        head, separator, body = data.partition(b"\r\n\r\n")
+        length = re.search(rb"content-length: (\d+)", head)
+        while length and len(body) < int(length[1]):
+            body += self.request.recv(BUFFER_SIZE)
+        target = link.connect_to_target()
+        if link.delay_patterns.pop(pattern):
+            target.sendall(head + separator)
+            link.delayed_requests.append((target, body))
+        else:
+            link.delayed_requests.append((target, head + separator + body))
+        return True
 
     def forward_responses(self, target: socket.socket) -> None:
         with suppress(OSError):

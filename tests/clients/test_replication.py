@@ -408,6 +408,35 @@ def test_compare_lists_what_differs_and_queues_it_again(sites):
         assert result.returncode == 2 and "the comparison has stopped" in result.stdout
 
 
+@pytest.mark.parametrize("delays_only_body", [False, True])
+def test_write_that_arrives_after_its_retry_has_no_effect(sites, delays_only_body):
+    bucket, s3, link = sites.create_buckets(), sites.source, sites.link
+    put_rules(s3, bucket, create_rule(bucket, markers="Enabled"))
+    for key in ["marker", "tags"]:
+        s3.put_object(Bucket=bucket, Key=key, Body=b"first")
+    sites.wait_until_copied()
+
+    def put_tag(value):
+        tags = {"TagSet": [{"Key": "state", "Value": value}]}
+        s3.put_object_tagging(Bucket=bucket, Key="tags", Tagging=tags)
+
+    link.delay_patterns[f"PUT /{bucket}/object".encode()] = delays_only_body
+    s3.put_object(Bucket=bucket, Key="object", Body=b"first")
+    if not delays_only_body:
+        link.delay_patterns[f"DELETE /{bucket}/marker".encode()] = False
+        link.delay_patterns[f"PUT /{bucket}/tags".encode()] = False
+        s3.delete_object(Bucket=bucket, Key="marker")
+        put_tag("draft")
+    wait_until(lambda: not link.delay_patterns)
+    # After these changes, the conditions of the delayed requests hold again.
+    s3.delete_object(Bucket=bucket, Key="object")
+    s3.put_object(Bucket=bucket, Key="marker", Body=b"first")
+    put_tag("approved")
+    sites.wait_until_copied()
+    link.deliver_delayed_requests()
+    assert read_versions(sites.target, bucket) == read_versions(s3, bucket)
+
+
 def test_crash_of_all_nodes_repeats_only_the_parts_in_flight(kind, tmp_path):
     part_count, parts_in_flight = 40, 3 * 2
     path = tmp_path / "master"

@@ -1,6 +1,6 @@
 //! A request before it is signed.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use http::Method;
 
@@ -18,6 +18,7 @@ pub struct Request {
     pub(crate) expects_continue: bool,
     pub(crate) body_fault: Option<BodyFault>,
     pub(crate) signing_time: Option<SystemTime>,
+    pub(crate) lifetime: Option<Duration>,
 }
 
 impl Request {
@@ -32,6 +33,7 @@ impl Request {
             expects_continue: false,
             body_fault: None,
             signing_time: None,
+            lifetime: None,
         }
     }
 
@@ -83,6 +85,12 @@ impl Request {
     /// Signs every attempt at `time`, like a delayed request or a client with a wrong clock.
     pub fn with_signing_time(self, time: SystemTime) -> Self {
         Self { signing_time: Some(time), ..self }
+    }
+
+    /// Signs in the query instead of a header, so that a server refuses the request `lifetime` after its
+    /// signing time. The body is then unsigned.
+    pub fn with_lifetime(self, lifetime: Duration) -> Self {
+        Self { lifetime: Some(lifetime), payload_mode: PayloadMode::Unsigned, ..self }
     }
 
     pub(crate) fn get_header(&self, name: &str) -> Option<&str> {

@@ -63,9 +63,12 @@ pub(crate) async fn sign_request(
     let mut message = builder.body(())?;
     let payload_hash = compute_payload_hash(request).await;
     let time = request.signing_time.unwrap_or_else(SystemTime::now);
-    let signer = options.credentials.sign_request(&mut message, &payload_hash, time)?;
-
     let chunks = request.payload.clone().into_chunks(CHUNK_SIZE);
+    if let Some(lifetime) = request.lifetime {
+        options.credentials.presign_request(&mut message, time, lifetime)?;
+        return Ok(message.map(|()| Box::new(chunks) as Chunks));
+    }
+    let signer = options.credentials.sign_request(&mut message, &payload_hash, time)?;
     let mode = request.payload_mode;
     Ok(message.map(|()| {
         if mode.is_chunked() { frame_chunks(chunks, mode, signer) } else { Box::new(chunks) }

@@ -26,8 +26,10 @@ const MAX_REGISTERED_QUEUES: Limit<usize> = Limit::new(4096, 3);
 const QUICK_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(500)];
 /// No node starts a queue again for this long after its last attempt has failed.
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
-/// A remote is assumed to apply or drop a write within this time after its last byte. No attempt on a
-/// queue of copies starts earlier than that after one whose write may be in flight.
+/// A write to a remote expires this long after its worker has last confirmed the queue's claim.
+pub const WRITE_LIFETIME: Duration = Duration::from_secs(7);
+/// No attempt on a queue of copies starts earlier than this after one whose write may be in flight. The
+/// excess over [`WRITE_LIFETIME`] lets the remote apply a write that has arrived just in time.
 pub(crate) const SETTLING_DELAY: Duration = Duration::from_secs(10);
 /// A target is down for this node once this many queues in a row have failed.
 const MAX_CONSECUTIVE_FAILURES: u32 = 4;

@@ -21,7 +21,7 @@ mod replication;
 mod targets;
 
 pub use backlog::read_backlogs;
-pub use dispatcher::Delivery;
+pub use dispatcher::{Delivery, WRITE_LIFETIME};
 pub use error::{DeliveryError, TargetError, TargetResult};
 pub use replication::{CompareCopies, ComparisonPage, CopyDifference, RemoteCopy};
 pub use targets::*;

@@ -10,6 +10,7 @@ use barrow_protocol::records::{AttributeChange, Destination, Event};
 use barrow_set_client::ObjectStream;
 use barrow_types::{Checksum, Md5Digest, ObjectInfo, ObjectKey, ObjectLock, PartInfo, PartNumber};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::error::{DeliveryError, DeliveryResult, TargetResult};
 
@@ -22,6 +23,8 @@ pub trait Webhook: Send + Sync {
 }
 
 /// The S3 operations that replication needs. Each makes one attempt. Keys have the remote's bucket.
+///
+/// The remote refuses a request that arrives after its `deadline`.
 #[async_trait]
 pub trait Remote: Send + Sync {
     async fn has_versioning(&self, bucket: &str) -> TargetResult<bool>;
@@ -53,6 +56,7 @@ pub trait Remote: Send + Sync {
         key: &ObjectKey,
         id: &str,
         change: &AttributeChange,
+        deadline: Instant,
     ) -> TargetResult<()>;
 
     /// Fails unless the key's current object has the entity tag of `replaced`, or is absent for `None`.
@@ -62,10 +66,11 @@ pub trait Remote: Send + Sync {
         object: &ObjectInfo,
         replaced: Option<&RemoteObject>,
         body: ObjectStream,
+        deadline: Instant,
     ) -> TargetResult<()>;
 
-    /// Fails unless the key's current object has the entity tag of `replaced`.
-    async fn add_delete_marker(&self, key: &ObjectKey, replaced: &RemoteObject)
+    /// Should fail unless the key's current object has the entity tag of `replaced`. MinIO ignores that.
+    async fn add_delete_marker(&self, key: &ObjectKey, replaced: &RemoteObject, deadline: Instant)
     -> TargetResult<()>;
 
     /// Returns the id of an upload with the attributes and the kind of checksum of `object`.

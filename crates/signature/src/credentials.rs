@@ -35,9 +35,7 @@ impl Credentials {
         headers.insert("x-amz-date", signer.get_timestamp().parse()?);
         headers.insert("x-amz-content-sha256", payload_hash.parse()?);
 
-        let mut names: Vec<_> = headers.keys().map(|name| name.as_str()).collect();
-        names.sort_unstable();
-        let signed_headers = names.join(";");
+        let signed_headers = join_header_names(headers);
         let signature = signer.sign_request(&CanonicalRequest {
             method: request.method(),
             path: request.uri().path(),
@@ -63,25 +61,47 @@ impl Credentials {
         time: SystemTime,
         lifetime: Duration,
     ) -> Result<Uri, http::Error> {
+        let host = uri.authority().map_or("", |authority| authority.as_str());
+        let mut request = Request::builder().method(method).uri(uri).header(HOST, host).body(())?;
+        self.presign_request(&mut request, time, lifetime)?;
+        Ok(request.into_parts().0.uri)
+    }
+
+    /// Adds a signature to the query of `request`, valid from `time` for `lifetime`. It covers every
+    /// header, which must include `host`, but not the body.
+    pub fn presign_request<B>(
+        &self,
+        request: &mut Request<B>,
+        time: SystemTime,
+        lifetime: Duration,
+    ) -> Result<(), http::Error> {
         let signer = Signer::new(&self.secret_key, &self.region, time);
+        let (uri, signed_headers) = (request.uri(), join_header_names(request.headers()));
         let unsigned_uri: Uri = format!(
             "{uri}{}X-Amz-Algorithm={ALGORITHM}&X-Amz-Credential={}&X-Amz-Date={}\
-             &X-Amz-Expires={}&X-Amz-SignedHeaders=host",
+             &X-Amz-Expires={}&X-Amz-SignedHeaders={}",
             if uri.query().is_some() { '&' } else { '?' },
             encode_component(format!("{}/{}", self.access_key, signer.get_scope())),
             signer.get_timestamp(),
             lifetime.as_secs(),
+            encode_component(&signed_headers),
         )
         .parse()?;
-        let host = uri.authority().map_or("", |authority| authority.as_str());
         let signature = signer.sign_request(&CanonicalRequest {
-            method,
+            method: request.method(),
             path: unsigned_uri.path(),
             query: unsigned_uri.query().unwrap_or_default(),
-            headers: &HeaderMap::from_iter([(HOST, host.parse()?)]),
-            signed_headers: "host",
+            headers: request.headers(),
+            signed_headers: &signed_headers,
             payload_hash: payload::UNSIGNED,
         });
-        Ok(format!("{unsigned_uri}&X-Amz-Signature={signature}").parse()?)
+        *request.uri_mut() = format!("{unsigned_uri}&X-Amz-Signature={signature}").parse()?;
+        Ok(())
     }
+}
+
+fn join_header_names(headers: &HeaderMap) -> String {
+    let mut names: Vec<_> = headers.keys().map(|name| name.as_str()).collect();
+    names.sort_unstable();
+    names.join(";")
 }

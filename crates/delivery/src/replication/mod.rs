@@ -4,10 +4,11 @@
 //!
 //! - Each copy records the id of its source, and every attempt first looks for that (`lookup`).
 //! - A multipart copy uses one remote upload, whose id is in the key's record (`multipart`).
-//! - A PutObject or a delete marker is conditional on the remote object that the worker saw, and
-//!   its last byte is sent only while the worker has the queue's claim (`object`).
-//! - A later state of the remote can meet that condition again. A worker therefore waits for
-//!   [`SETTLING_DELAY`] after any attempt whose write may be in flight.
+//! - Every other write expires soon after its worker has confirmed the queue's claim. A worker waits
+//!   for [`SETTLING_DELAY`] after any attempt whose write may be in flight, which outlasts that.
+//! - A remote checks the expiry only at the start of a request. A PutObject is therefore also
+//!   conditional on the remote object that the worker saw, and its last byte is sent only while the
+//!   worker has the claim (`object`).
 //!
 //! A version is complete once its copy has been read back (`verification`).
 
@@ -22,6 +23,7 @@ mod validation;
 mod verification;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_gateway::LocatedKey;
 use barrow_protocol::StoreError;
@@ -36,12 +38,15 @@ pub use self::comparison::{CompareCopies, ComparisonPage, CopyDifference};
 use self::lookup::CopyFinder;
 pub(crate) use self::part_tasks::PartTasks;
 pub use self::recovery::RemoteCopy;
-use crate::dispatcher::{Delivery, Predecessor, SETTLING_DELAY};
+use crate::dispatcher::{Delivery, Predecessor, SETTLING_DELAY, WRITE_LIFETIME};
 use crate::error::{DeliveryError, DeliveryResult};
 use crate::targets::RemoteTarget;
 
 /// The queue's position and age are stored after this many versions.
 const CHUNK_LENGTH: Limit<usize> = Limit::new(32, 2);
+/// No request starts or ends with less time left than this. A confirmation that is too old means
+/// that this process may have been paused since the disks answered.
+const MIN_TIME_TO_DEADLINE: Duration = Duration::from_secs(4);
 
 /// One attempt of one node to empty a [`CopyQueue`].
 struct QueueRun<'a> {
@@ -72,7 +77,7 @@ impl Delivery {
         let mut finder = None;
         if !rules.is_empty() {
             let created = self.create_finder(&key.name, destination)?;
-            if is_resumed {
+            if is_resumed && queue.version_count > 0 {
                 // While the remote is down, this fails before the claim costs a swap.
                 created.find_current().await?;
             }
@@ -226,7 +231,8 @@ impl QueueRun<'_> {
             }
         };
         let version = version.label.get_unique_id();
-        Ok(CopyResult { version, number: pending.number, outcome, is_remote_current })
+        let (claim, number) = (self.claim, pending.number);
+        Ok(CopyResult { claim, version, number, outcome, is_remote_current })
     }
 
     /// Keeps the first unsettled write, because that decides when the next attempt may start.
@@ -264,18 +270,22 @@ impl QueueRun<'_> {
         Ok(Some(queue.clone()))
     }
 
-    /// Succeeds if no other node had claimed the queue shortly before the result is ready.
-    fn confirm_claim(&self) -> impl Future<Output = DeliveryResult<()>> + Send + use<> {
+    /// Fails if another node has claimed the queue. Returns the deadline for a write: no successor
+    /// starts its attempt before that.
+    fn confirm_claim(&self) -> impl Future<Output = DeliveryResult<Instant>> + Send + use<> {
         let (key, destination, expected) = (self.key.clone(), self.destination.clone(), self.claim);
         async move {
-            let started_at = Instant::now();
+            let deadline = Instant::now() + WRITE_LIFETIME;
             let record = key.read_record().await?;
             match record.find_copy_queue(&destination).and_then(|queue| queue.claim) {
                 claim if claim != Some(expected) => Err(DeliveryError::ClaimLost),
-                // This process may have been paused since the disks answered.
-                _ if started_at.elapsed() > SETTLING_DELAY / 4 => Err(StoreError::Timeout.into()),
-                _ => Ok(()),
+                _ if is_deadline_near(deadline) => Err(StoreError::Timeout.into()),
+                _ => Ok(deadline),
             }
         }
     }
+}
+
+fn is_deadline_near(deadline: Instant) -> bool {
+    Instant::now() + MIN_TIME_TO_DEADLINE > deadline
 }

@@ -9,8 +9,9 @@ use barrow_types::{ObjectInfo, Timestamp, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::time::Instant;
 
-use super::QueueRun;
+use super::{QueueRun, is_deadline_near};
 use super::lookup::CopyFinder;
 use super::part_tasks::count_sent_bytes;
 use super::verification::find_binding_retention;
@@ -73,8 +74,8 @@ impl QueueRun<'_> {
             }
             // Without versioning, the request would delete the object for good.
             finder.check_versioning().await?;
-            self.confirm_claim().await?;
-            let result = finder.get_client().add_delete_marker(&finder.key, &current).await;
+            let deadline = self.confirm_claim().await?;
+            let result = finder.get_client().add_delete_marker(&finder.key, &current, deadline).await;
             result.map_err(DeliveryError::from_write)?;
         }
         Ok(())
@@ -149,31 +150,26 @@ impl QueueRun<'_> {
         };
         // The remote compares the body with its MD5.
         let body = set.read_in_background(register, copy, 0..copy.size).await?;
-        let body = self.confirm_before_last_byte(body, copy.size).await?;
-        let result = finder.get_client().put_object(&finder.key, copy, replaced, body).await;
+        let deadline = self.confirm_claim().await?;
+        let body = self.confirm_before_last_byte(body, copy.size, deadline);
+        let result = finder.get_client().put_object(&finder.key, copy, replaced, body, deadline).await;
         result.map_err(DeliveryError::from_write)?;
         count_sent_bytes(self.destination, copy.size);
         Ok(())
     }
 
     /// Returns `body`, which has `size` bytes, but fails instead of its last chunk if the queue has
-    /// another claim by then.
-    async fn confirm_before_last_byte(
-        &self,
-        body: ObjectStream,
-        size: u64,
-    ) -> DeliveryResult<ObjectStream> {
-        if size == 0 {
-            return self.confirm_claim().await.map(|()| body);
-        }
+    /// another claim by then. `deadline` is that of the previous confirmation.
+    fn confirm_before_last_byte(&self, body: ObjectStream, size: u64, deadline: Instant) -> ObjectStream {
         let (mut confirmation, mut remaining) = (Some(self.confirm_claim().boxed()), size);
         let confirm_chunk = move |chunk: Bytes| {
             remaining -= chunk.len() as u64;
-            let confirmation = OptionFuture::from(confirmation.take_if(|_| remaining == 0));
+            let is_due = remaining == 0 && is_deadline_near(deadline);
+            let confirmation = OptionFuture::from(confirmation.take_if(|_| is_due));
             confirmation
                 .map(|result| result.transpose().or(Err(StoreError::Contended)).map(|_| chunk))
         };
-        Ok(body.and_then(confirm_chunk).boxed())
+        body.and_then(confirm_chunk).boxed()
     }
 }
 

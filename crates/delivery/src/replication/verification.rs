@@ -31,10 +31,10 @@ impl QueueRun<'_> {
         if changes.is_empty() {
             return Ok(());
         }
-        self.confirm_claim().await?;
         for change in &changes {
+            let deadline = self.confirm_claim().await?;
             client
-                .change_attributes(key, &copy.id, change)
+                .change_attributes(key, &copy.id, change, deadline)
                 .await
                 .map_err(DeliveryError::from_write)?;
         }

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use barrow_client::{
     Client, Credentials, Error, Method, Request, Response, StatusCode, StreamingResponse, Upload,
 };
 use barrow_config::{RemoteConfig, Secret};
-use barrow_delivery::{Remote, RemoteObject, TargetError, TargetResult};
+use barrow_delivery::{Remote, RemoteObject, TargetError, TargetResult, WRITE_LIFETIME};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_VERSION_HEADER,
@@ -24,6 +24,8 @@ use barrow_types::{
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{convert_status, create_client};
 use crate::error::S3Error;
@@ -47,7 +49,11 @@ const MIN_ANNOUNCED_SIZE: u64 = 1 << 20;
 /// The first page of a key's versions is short, because other keys with its prefix follow them.
 const PAGE_LENGTHS: [usize; 2] = [16, 1000];
 
-pub struct HttpRemote(Client);
+pub struct HttpRemote {
+    client: Client,
+    /// The `Date` header of a recent response, and when that arrived.
+    last_date: Mutex<Option<(SystemTime, Instant)>>,
+}
 
 impl HttpRemote {
     pub fn new(config: &RemoteConfig, secret: &Secret) -> Result<Self, Error> {
@@ -56,12 +62,32 @@ impl HttpRemote {
             secret_key: secret.expose_value().to_owned(),
             region: config.region.clone(),
         };
-        create_client(&config.endpoint, credentials, config.ca_certificate.clone(), IDLE_TIMEOUT)
-            .map(Self)
+        let certificate = config.ca_certificate.clone();
+        let client = create_client(&config.endpoint, credentials, certificate, IDLE_TIMEOUT)?;
+        Ok(Self { client, last_date: Mutex::default() })
+    }
+
+    async fn send_and_record_date(&self, request: &Request) -> Result<Response, Error> {
+        let response = self.client.send(request).await?;
+        if let Some(Ok(date)) = response.get_header("date").map(httpdate::parse_http_date) {
+            *self.last_date.lock() = Some((date, Instant::now()));
+        }
+        Ok(response)
+    }
+
+    /// Makes the remote refuse `request` after `deadline`. That is converted with the remote's own
+    /// clock, so the two sites need not agree on the time. Every error of the conversion, such as
+    /// rounding or the delay of a response, makes the request expire earlier.
+    fn add_deadline(&self, request: Request, deadline: Instant) -> TargetResult<Request> {
+        let (date, received_at) = self.last_date.lock().ok_or_else(|| {
+            TargetError::Failed("the responses of the remote have no Date header".into())
+        })?;
+        let expiry = date + deadline.saturating_duration_since(received_at);
+        Ok(request.with_signing_time(expiry - WRITE_LIFETIME).with_lifetime(WRITE_LIFETIME))
     }
 
     async fn send_request(&self, operation: &str, request: &Request) -> TargetResult<Response> {
-        self.0.send(request).await.map_err(|error| convert_error(operation, error))
+        self.send_and_record_date(request).await.map_err(|error| convert_error(operation, error))
     }
 
     /// Returns the root of the response, which may be an error document under status 200.
@@ -85,7 +111,7 @@ impl HttpRemote {
         let request =
             if size >= MIN_ANNOUNCED_SIZE { request.with_expect_continue() } else { request };
         let response =
-            self.0.send_stream(request, size, body.map_err(io::Error::other).boxed()).await;
+            self.client.send_stream(request, size, body.map_err(io::Error::other).boxed()).await;
         response.map(drop).map_err(|error| convert_error(operation, error))
     }
 }
@@ -100,7 +126,7 @@ impl Remote for HttpRemote {
 
     async fn has_object_lock(&self, bucket: &str) -> TargetResult<bool> {
         let request = Request::new(Method::GET, format!("/{bucket}")).with_query("object-lock", "");
-        match self.0.send(&request).await {
+        match self.client.send(&request).await {
             Ok(response) => {
                 let root = parse_document(&response.body).map_err(convert_parse_error)?;
                 Ok(find_text(&root, "ObjectLockEnabled") == Some("Enabled"))
@@ -119,7 +145,7 @@ impl Remote for HttpRemote {
             let request = create_request(method, key).with_header("x-amz-checksum-mode", "ENABLED");
             id.into_iter().fold(request, |request, id| request.with_query("versionId", id))
         };
-        let error = match self.0.send(&create_request(Method::HEAD)).await {
+        let error = match self.send_and_record_date(&create_request(Method::HEAD)).await {
             Ok(response) => return parse_object(&response).map(Some),
             Err(error) => error,
         };
@@ -132,7 +158,7 @@ impl Remote for HttpRemote {
             // The response to a HEAD has no body that could name the cause.
             Some(status) if status.is_client_error() => {
                 let request = create_request(Method::GET).with_header("range", "bytes=0-0");
-                self.0.send(&request).await.err().unwrap_or(error)
+                self.client.send(&request).await.err().unwrap_or(error)
             }
             _ => error,
         };
@@ -184,7 +210,7 @@ impl Remote for HttpRemote {
         let request = create_request(Method::GET, key)
             .with_query("versionId", id)
             .with_header("range", format!("bytes={}-{}", range.start, range.end - 1));
-        let response = self.0.send_once(&request).and_then(StreamingResponse::check_status).await;
+        let response = self.client.send_once(&request).and_then(StreamingResponse::check_status).await;
         let read_chunk = |mut response: StreamingResponse| async move {
             match response.read_chunk().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, response))),
@@ -209,6 +235,7 @@ impl Remote for HttpRemote {
         key: &ObjectKey,
         id: &str,
         change: &AttributeChange,
+        deadline: Instant,
     ) -> TargetResult<()> {
         let (operation, subresource, xml) = match *change {
             AttributeChange::Tags(ref tags) => {
@@ -230,7 +257,8 @@ impl Remote for HttpRemote {
         let document = xml.finish();
         let request =
             request.with_header("content-md5", BASE64_STANDARD.encode(Md5::digest(&document)));
-        self.send_request(operation, &request.with_body(document)).await.map(drop)
+        let request = self.add_deadline(request.with_body(document), deadline)?;
+        self.send_request(operation, &request).await.map(drop)
     }
 
     async fn put_object(
@@ -239,8 +267,10 @@ impl Remote for HttpRemote {
         object: &ObjectInfo,
         replaced: Option<&RemoteObject>,
         body: ObjectStream,
+        deadline: Instant,
     ) -> TargetResult<()> {
         let request = add_attributes(create_request(Method::PUT, key), &object.attributes);
+        let request = self.add_deadline(request, deadline)?;
         let request = match replaced {
             Some(replaced) => request.with_header("if-match", format!("\"{}\"", replaced.etag)),
             None => request.with_header("if-none-match", "*"),
@@ -253,10 +283,11 @@ impl Remote for HttpRemote {
         &self,
         key: &ObjectKey,
         replaced: &RemoteObject,
+        deadline: Instant,
     ) -> TargetResult<()> {
         let request = create_request(Method::DELETE, key)
             .with_header("if-match", format!("\"{}\"", replaced.etag));
-        self.send_request("DeleteObject", &request).await.map(drop)
+        self.send_request("DeleteObject", &self.add_deadline(request, deadline)?).await.map(drop)
     }
 
     async fn create_upload(&self, key: &ObjectKey, object: &ObjectInfo) -> TargetResult<String> {
@@ -280,7 +311,7 @@ impl Remote for HttpRemote {
         let upload =
             Upload { bucket: key.bucket.clone(), key: key.key.clone(), id: upload_id.into() };
         let parts =
-            self.0.list_parts(&upload).await.map_err(|it| convert_error("ListParts", it))?;
+            self.client.list_parts(&upload).await.map_err(|it| convert_error("ListParts", it))?;
         let parse_part = |part: barrow_client::ListedPart| {
             let md5 = hex::FromHex::from_hex(part.etag.trim_matches('"')).ok()?;
             Some((part.number.try_into().ok()?, md5))

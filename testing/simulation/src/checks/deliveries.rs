@@ -8,7 +8,7 @@ use barrow_protocol::records::{Event, EventKind, SOURCE_VERSION_HEADER, Version}
 use barrow_types::{ObjectInfo, VersionId};
 
 use super::convergence::StoredObject;
-use crate::model::Key;
+use crate::model::{Interval, Key, to_ticks};
 use crate::workload::Workload;
 use crate::world::RemoteVersion;
 
@@ -49,7 +49,7 @@ async fn check_key(
     let state = workload.world.targets.lock_state();
     let events = list_first_arrivals(state.events.get(&key.name).map_or(&[], |it| it))?;
     let copies = state.versions.get(&key.name).map_or(&[][..], |it| it);
-    check_duplicates(key, copies, &versions)?;
+    check_duplicates(workload, key, copies, &versions)?;
     if !record.is_outbox_empty() {
         return Ok(Err(anyhow!("the outbox has {:?}", Vec::from_iter(record.list_queues()))));
     }
@@ -63,7 +63,7 @@ async fn check_key(
             check_copy(version, object, copies)?;
             // While the rules are absent, a deletion does not make the previous copy current.
             if version.replaced.is_none() && !key.bucket.may_reorder_copies.get() {
-                let current = copies.last().and_then(Option::as_ref).map(get_source_id);
+                let current = copies.last().and_then(|it| it.object.as_ref()).map(get_source_id);
                 ensure!(
                     current == Some(version.label.get_unique_id()),
                     "the copy of {current:?} is current instead of {version:?}"
@@ -123,23 +123,42 @@ fn get_source_id(copy: &ObjectInfo) -> VersionId {
     String::from_utf8_lossy(header).parse().expect("the source is this cluster")
 }
 
-/// A version may have a second copy only to stay current above an older or a deleted version.
-fn check_duplicates(key: &Key, copies: &[RemoteVersion], versions: &[Version]) -> Result<()> {
-    let ids = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().map(get_source_id)));
-    let may_reorder = key.bucket.may_reorder_copies.get();
-    let has_deletions = !key.versions.borrow().deletions.is_empty();
-    let is_deleted = |id| has_deletions && versions.iter().all(|it| it.label.get_unique_id() != id);
+/// A version may have a second copy only to become current again: above the copy of an older version,
+/// or after the deletion of the newer ones.
+fn check_duplicates(
+    workload: &Workload<'_>,
+    key: &Key,
+    copies: &[RemoteVersion],
+    versions: &[Version],
+) -> Result<()> {
+    let ids = Vec::from_iter(copies.iter().map(|copy| copy.object.as_ref().map(get_source_id)));
+    let get_tick = |index: usize| to_ticks(copies[index].created_at - workload.world.start);
+    let (log, may_reorder) = (key.versions.borrow(), key.bucket.may_reorder_copies.get());
+    let may_expire = key.bucket.log.borrow().rules.may_satisfy(Interval::ALL, |it| !it.is_empty());
+    let was_restored = |id: VersionId, index: usize| {
+        let deletions = log.deletions.iter().filter(|it| it.interval.start < get_tick(index));
+        let deleted_ids = Vec::from_iter(deletions.map(|deletion| deletion.id));
+        let was_present = |other: &VersionId| {
+            versions.iter().any(|it| it.label.get_unique_id() == *other)
+                || !(may_expire || deleted_ids.contains(other))
+        };
+        // The worker has read the version after the previous copy had been created.
+        let mut earlier_ids = log.list_ids_written_before(get_tick(index - 1));
+        deleted_ids.iter().any(|&other| other > id || other == VersionId::Null)
+            && !earlier_ids.any(|other| other > id && was_present(&other))
+    };
     let mut first_copies = Vec::new();
     for (index, id) in ids.iter().enumerate().filter_map(|(index, id)| Some((index, (*id)?))) {
         let Some(previous) = ids[..index].iter().rposition(|other| *other == Some(id)) else {
             first_copies.push(id);
             continue;
         };
-        let is_cause = |other: &Option<VersionId>| match *other {
-            Some(other) => other < id || is_deleted(other),
-            None => may_reorder || has_deletions,
-        };
-        ensure!(ids[previous + 1..index].iter().any(is_cause), "{id:?} is duplicated in {ids:?}");
+        let may_be_older = |other: &Option<VersionId>| other.map_or(may_reorder, |it| it < id);
+        let between = &ids[previous + 1..index];
+        ensure!(
+            between.iter().any(may_be_older) || (!between.is_empty() && was_restored(id, index)),
+            "{id:?} is duplicated in {ids:?}"
+        );
     }
     ensure!(may_reorder || first_copies.is_sorted(), "the copies are out of order: {ids:?}");
     Ok(())
@@ -149,7 +168,7 @@ fn check_duplicates(key: &Key, copies: &[RemoteVersion], versions: &[Version]) -
 fn check_copy(version: &Version, object: &ObjectInfo, copies: &[RemoteVersion]) -> Result<()> {
     let id =
         version.copies.values().find_map(|state| state.remote_id.as_ref()?.parse::<usize>().ok());
-    let copy = id.and_then(|index| copies.get(index)?.as_ref());
+    let copy = id.and_then(|index| copies.get(index)?.object.as_ref());
     let copy = copy.with_context(|| format!("{version:?} is completed without a copy"))?;
     let describe = |ObjectInfo { size, etag, attributes, .. }: &ObjectInfo| {
         (*size, *etag, attributes.tags.clone(), attributes.lock.legal_hold == Some(true))

@@ -1,5 +1,5 @@
 //! A webhook and a remote S3 server. A request takes effect after a delay, also if its sender has died
-//! or has got an error.
+//! or has got an error. Like MinIO, the remote ignores the condition of a delete marker.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,21 +17,26 @@ use futures::TryStreamExt;
 use md5::{Digest, Md5};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Random;
 
 pub const WEBHOOK_NAME: &str = "pipeline";
 pub const REMOTE_NAME: &str = "dr";
-/// Replication assumes that a remote applies a write within 10 s.
 const MAX_DELAYS: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(200), Duration::from_secs(5)];
+/// A write whose connection breaks can arrive long after the next attempt has ended.
+const MAX_LATE_WRITE_DELAY: Duration = Duration::from_secs(40);
 
 /// Few multipart copies overlap a round, so parts and Complete also fail between the rounds.
 const MULTIPART_FAILURE_RATE: f64 = 0.1;
 
-/// `None` is a delete marker. A version's id is its index in the list of its key.
-pub type RemoteVersion = Option<ObjectInfo>;
+/// Its id is its index in the list of its key.
+pub struct RemoteVersion {
+    /// `None` for a delete marker.
+    pub object: Option<ObjectInfo>,
+    pub created_at: Instant,
+}
 
 #[derive(Default)]
 pub struct TargetState {
@@ -50,7 +55,7 @@ impl TargetState {
     fn find_object(&self, key: &ObjectKey, id: Option<&str>) -> Option<RemoteObject> {
         let versions = self.versions.get(key)?;
         let index = id.map_or(versions.len().checked_sub(1), |id| id.parse().ok())?;
-        let ObjectInfo { size, etag, checksum, attributes, .. } = versions.get(index)?.as_ref()?;
+        let ObjectInfo { size, etag, checksum, attributes, .. } = versions.get(index)?.object.as_ref()?;
         let source_id = attributes.headers.get(SOURCE_VERSION_HEADER);
         Some(RemoteObject {
             id: index.to_string(),
@@ -65,20 +70,12 @@ impl TargetState {
 
     fn get_object_mut(&mut self, key: &ObjectKey, id: &str) -> &mut ObjectInfo {
         let index: usize = id.parse().expect("the id comes from this remote");
-        self.versions.get_mut(key).and_then(|it| it[index].as_mut()).expect("no copy is deleted")
+        self.versions.get_mut(key).and_then(|it| it[index].object.as_mut()).expect("no copy is deleted")
     }
 
-    fn replace_current(
-        &mut self,
-        key: ObjectKey,
-        expected_etag: Option<String>,
-        version: RemoteVersion,
-    ) -> TargetResult<()> {
-        if self.find_object(&key, None).map(|current| current.etag) != expected_etag {
-            return Err(TargetError::Failed("PreconditionFailed".into()));
-        }
+    fn add_version(&mut self, key: ObjectKey, object: Option<ObjectInfo>) {
+        let version = RemoteVersion { object, created_at: Instant::now() };
         self.versions.entry(key).or_default().push(version);
-        Ok(())
     }
 
     fn get_upload(
@@ -104,7 +101,7 @@ impl SimulatedTargets {
         self.state.lock()
     }
 
-    /// At 1, no request has an effect.
+    /// At 1, every request fails.
     pub fn set_failure_rate(&self, rate: f64) {
         self.state.lock().failure_rate = rate;
     }
@@ -135,6 +132,26 @@ impl SimulatedTargets {
         apply: impl FnOnce(&mut TargetState) -> TargetResult<T> + Send + 'static,
     ) -> TargetResult<T> {
         self.send_with_min_failure_rate(0.0, apply).await
+    }
+
+    async fn send_write(
+        &self,
+        deadline: Instant,
+        apply: impl FnOnce(&mut TargetState) -> TargetResult<()> + Send + 'static,
+    ) -> TargetResult<()> {
+        let apply = move |state: &mut TargetState| match Instant::now() <= deadline {
+            true => apply(state),
+            false => Err(TargetError::Refused("the request has expired".into())),
+        };
+        if !self.random.generate_bool(self.state.lock().failure_rate.clamp(0.0, 0.3)) {
+            return self.send_request(apply).await;
+        }
+        let (state, delay) = (self.state.clone(), self.random.generate_offset(MAX_LATE_WRITE_DELAY));
+        tokio::spawn(async move {
+            sleep(delay).await;
+            apply(&mut state.lock())
+        });
+        Err(TargetError::Failed("the connection is broken".into()))
     }
 
     async fn send_with_min_failure_rate<T: Send + 'static>(
@@ -218,7 +235,7 @@ impl Remote for SimulatedTargets {
         self.send_request(move |state| {
             let versions = state.versions.get(&key).into_iter().flatten().enumerate();
             Ok(versions
-                .filter_map(|(index, it)| Some((index.to_string(), it.as_ref()?.size)))
+                .filter_map(|(index, it)| Some((index.to_string(), it.object.as_ref()?.size)))
                 .collect())
         })
         .await
@@ -244,9 +261,10 @@ impl Remote for SimulatedTargets {
         key: &ObjectKey,
         id: &str,
         change: &AttributeChange,
+        deadline: Instant,
     ) -> TargetResult<()> {
         let (key, id, change) = (key.clone(), id.to_owned(), change.clone());
-        self.send_request(move |state| {
+        self.send_write(deadline, move |state| {
             let attributes = &mut state.get_object_mut(&key, &id).attributes;
             match change {
                 AttributeChange::Tags(tags) => attributes.tags = tags,
@@ -266,19 +284,32 @@ impl Remote for SimulatedTargets {
         object: &ObjectInfo,
         replaced: Option<&RemoteObject>,
         body: ObjectStream,
+        deadline: Instant,
     ) -> TargetResult<()> {
         receive_body(body, object.etag.md5).await?;
         let (key, etag, object) = (key.clone(), replaced.map(|it| it.etag.clone()), object.clone());
-        self.send_request(move |state| state.replace_current(key, etag, Some(object))).await
+        self.send_write(deadline, move |state| {
+            if state.find_object(&key, None).map(|current| current.etag) != etag {
+                return Err(TargetError::Failed("PreconditionFailed".into()));
+            }
+            state.add_version(key, Some(object));
+            Ok(())
+        })
+        .await
     }
 
     async fn add_delete_marker(
         &self,
         key: &ObjectKey,
-        replaced: &RemoteObject,
+        _: &RemoteObject,
+        deadline: Instant,
     ) -> TargetResult<()> {
-        let (key, etag) = (key.clone(), replaced.etag.clone());
-        self.send_request(move |state| state.replace_current(key, Some(etag), None)).await
+        let key = key.clone();
+        self.send_write(deadline, move |state| {
+            state.add_version(key, None);
+            Ok(())
+        })
+        .await
     }
 
     async fn create_upload(&self, _: &ObjectKey, object: &ObjectInfo) -> TargetResult<String> {
@@ -330,7 +361,7 @@ impl Remote for SimulatedTargets {
             let (mut object, parts) =
                 state.get_upload(&id).take().ok_or(TargetError::NoSuchUpload)?;
             object.etag.md5 = Md5::digest(Vec::from_iter(parts.into_values().flatten())).into();
-            state.versions.entry(key).or_default().push(Some(object));
+            state.add_version(key, Some(object));
             Ok(())
         })
         .await

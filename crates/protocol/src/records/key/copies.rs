@@ -25,6 +25,8 @@ pub enum CopyOutcome {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CopyResult {
+    /// The worker's claim, which it may have lost since.
+    pub claim: QueueClaim,
     /// The unique id of the version.
     pub version: VersionId,
     /// The [`PendingCopy::number`] that the version had when the worker read its attributes.
@@ -79,7 +81,7 @@ impl KeyRecord {
         let queue = self.optional.copy_queues.get_mut(destination);
         let Some(queue) = queue.filter(|queue| queue.claim == Some(claim)) else { return false };
         queue.upload = upload;
-        self.remove_finished_queues();
+        self.remove_finished_queue(destination, Some(claim));
         true
     }
 
@@ -101,7 +103,7 @@ impl KeyRecord {
                 (queue.version_count, queue.bytes) = (0, 0);
             }
         }
-        self.remove_finished_queues();
+        self.remove_finished_queue(destination, previous.claim);
     }
 
     /// The result of any worker counts, because it describes what the destination has.
@@ -124,7 +126,7 @@ impl KeyRecord {
         if let Some(version) = version {
             self.apply_outcome(version, destination, result, policy);
         }
-        self.remove_finished_queues();
+        self.remove_finished_queue(destination, Some(result.claim));
         Ok(())
     }
 
@@ -298,8 +300,8 @@ impl KeyRecord {
     pub(super) fn dequeue_version(&mut self, version: &Version) {
         for (destination, _) in version.copies.iter().filter(|(_, it)| it.pending.is_some()) {
             self.subtract_version(version, destination);
+            self.remove_finished_queue(destination, None);
         }
-        self.remove_finished_queues();
     }
 
     /// Queues the version that has become current by the deletion of `deleted`, whose copy may be current
@@ -395,8 +397,13 @@ impl KeyRecord {
         }
     }
 
-    /// A queue with a remote upload stays until a worker has aborted that.
-    fn remove_finished_queues(&mut self) {
-        self.optional.copy_queues.retain(|_, it| it.version_count > 0 || it.upload.is_some());
+    /// Only the holder of a queue's claim may remove it, because it may have a write in flight, for which
+    /// the worker of a new queue would not wait. A remote upload must be aborted first.
+    fn remove_finished_queue(&mut self, destination: &Destination, claim: Option<QueueClaim>) {
+        let is_finished =
+            |it: &CopyQueue| it.claim == claim && it.version_count == 0 && it.upload.is_none();
+        if self.find_copy_queue(destination).is_some_and(is_finished) {
+            self.optional.copy_queues.remove(destination);
+        }
     }
 }

@@ -108,6 +108,11 @@ impl VersionLog {
         self.writes.iter().filter_map(|write| write.id).collect()
     }
 
+    /// Includes the deleted versions.
+    pub fn list_ids_written_before(&self, tick: Tick) -> impl Iterator<Item = VersionId> {
+        self.writes.iter().filter(move |it| it.interval.end < tick).filter_map(|write| write.id)
+    }
+
     /// No request may be running.
     pub fn check_log(&mut self, bucket: &BucketLog, calendar: Calendar) -> Result<()> {
         self.narrow_writes()?;

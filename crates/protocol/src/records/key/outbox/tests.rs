@@ -75,7 +75,8 @@ fn read_version(record: &KeyRecord, id: VersionId) -> Version {
 fn create_result(record: &KeyRecord, id: VersionId) -> CopyResult {
     let number = read_version(record, id).find_pending_copy(&create_destination()).unwrap().number;
     let outcome = CopyOutcome::Verified { remote_id: Some(format!("copy of {id}")) };
-    CopyResult { version: id, number, outcome, is_remote_current: true }
+    let claim = record.find_copy_queue(&create_destination()).unwrap().claim.unwrap();
+    CopyResult { claim, version: id, number, outcome, is_remote_current: true }
 }
 
 fn record_copy(record: &mut KeyRecord, result: &CopyResult) {
@@ -243,6 +244,19 @@ fn deletion_of_the_current_version_queues_the_previous_one() {
         delete_version(record, request, policy).unwrap();
         assert_eq!(find_reason(record, ids[0]), expected);
     }
+}
+
+#[test]
+fn queue_outlasts_its_versions_until_the_holder_of_its_claim_removes_it() {
+    let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
+    let (id, destination) = (put_object(record, policy), &create_destination());
+    let result = create_result(record, id);
+    delete_version(record, &DeleteRequest { version: Some(id), ..Default::default() }, policy).unwrap();
+    let claim = record.claim_copy_queue(destination, Some(result.claim), NodeId(4)).unwrap();
+    record_copy(record, &result);
+    assert!(record.find_copy_queue(destination).is_some());
+    record_copy(record, &CopyResult { claim, ..result });
+    assert_eq!(record.find_copy_queue(destination), None);
 }
 
 #[test]
