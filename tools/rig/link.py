@@ -10,6 +10,9 @@ from collections.abc import Sequence
 CHUNK_SIZE = 256 << 10
 # The default maximum of net.ipv4.tcp_wmem. The link models no slow start and no packet loss.
 WINDOW_BYTES = 4 << 20
+# A connection waits while the link has this much to transmit, so that a request does not queue
+# behind the whole windows of all others.
+MAX_QUEUE_DELAY_S = 0.1
 
 
 class Link:
@@ -66,6 +69,7 @@ class Link:
                 start_time = max(time.monotonic(), self.idle_times[is_outbound])
                 self.idle_times[is_outbound] = start_time + len(chunk) / self.bytes_per_s
                 chunks.put_nowait((self.idle_times[is_outbound] + self.delay_s, chunk))
+                await asyncio.sleep(start_time - MAX_QUEUE_DELAY_S - time.monotonic())
 
         async def receive_chunks() -> None:
             while (entry := await chunks.get())[1]:

@@ -1,7 +1,12 @@
 #!/usr/bin/env python3
 """Measure events and replication on 12 modelled hard disks, and print one JSON line per run.
 
-The second site is a Barrow on tmpfs, which must hold 1.5 times what is copied.
+The second site is a Barrow on tmpfs, which must hold 1.5 times what is copied. --time-scale slows
+the link like the disks, and rates are converted to full speed. The delays of events are not.
+
+  master      copies one master from idle disks
+  peak        clients ingest at the brief's peak rate, and saturated as fast as they can
+  *-backlog   replication starts after the warm-up, so copy_share shows how fast it catches up
 """
 
 import argparse
@@ -34,7 +39,10 @@ BUCKET = "masters"
 REMOTE_NODE_COUNT = 3
 # Added to --base-port.
 REMOTE_PORT_OFFSET, LINK_PORT_OFFSET, WEBHOOK_PORT_OFFSET = 40, 50, 51
-VARIANTS = ("master", "peak", "peak-without-rules", "saturated", "saturated-without-rules")
+SUFFIXES = ("", "-backlog", "-without-rules")
+VARIANTS = ("master", *(load + suffix for load in ("peak", "saturated") for suffix in SUFFIXES))
+# From the request that sets a rule for existing objects until their copies are running.
+SCAN_DELAY_S = 10
 
 
 class Webhook(BaseHTTPRequestHandler):
@@ -95,6 +103,7 @@ class ReplicationRun(SteadyRun):
             arguments += f" --rate-limit {rate}"
         # Short masters make the copies start within the warm-up.
         deadline_s = options.warm_up + options.window + INGEST_MARGIN_S
+        deadline_s += SCAN_DELAY_S * name.endswith("-backlog")
         return f"{arguments} --clients 2 --parts 8-16 --deadline {deadline_s}"
 
     def add_rules(self, existing_status: str) -> None:
@@ -129,14 +138,16 @@ class ReplicationRun(SteadyRun):
         self.prepare_cold_phase()
         self.add_rules("Enabled")
         # The scan for existing objects starts with a delay, which a new master does not have.
-        while self.link.delivered_bytes.value < 100_000:
+        initial_bytes = self.link.delivered_bytes.value
+        while self.link.delivered_bytes.value == initial_bytes:
             time.sleep(0.01)
         meter, head = DiskMeter(self.run), {"Bucket": BUCKET, "Key": master["Key"]}
         while self.s3.head_object(**head).get("ReplicationStatus") != "COMPLETED":
             time.sleep(0.1)
         window = meter.finish_window()
-        rate_mb_s = master["Size"] / 1e6 / (window.end.time - window.start.time)
-        disk_limit_mb_s = (self.disk_set.roofline_mb_s or 0) * NODE_COUNT / DATA_SHARD_COUNT
+        scale = self.options.time_scale
+        rate_mb_s = master["Size"] / 1e6 / (window.end.time - window.start.time) * scale
+        disk_limit_mb_s = (self.disk_set.roofline_mb_s or 0) * scale * NODE_COUNT / DATA_SHARD_COUNT
         return {
             "copy_mb_s": round(rate_mb_s, 1),
             "limit_share": compute_ratio(rate_mb_s, min(self.options.link_mb_s, disk_limit_mb_s)),
@@ -145,11 +156,15 @@ class ReplicationRun(SteadyRun):
 
     def measure_load(self) -> Report:
         has_rules = not self.run.variant.name.endswith("without-rules")
-        if has_rules:
+        has_backlog = self.run.variant.name.endswith("-backlog")
+        if has_rules and not has_backlog:
             self.add_rules("Disabled")
         self.disk_set.apply_faults(is_throttled=True)
         self.load.start_phase()
         time.sleep(self.options.warm_up)
+        if has_backlog:
+            self.add_rules("Enabled")
+            time.sleep(SCAN_DELAY_S)
         initial_bytes = self.link.delivered_bytes.value
         with repeat_in_threads(self.upload_probe, self.options.probers, pause_s=0.2):
             window = measure_window(self.run, 0, self.options.window)
@@ -195,8 +210,9 @@ def start_remote(
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.tmpfs_directory)))
     base_port = options.base_port + REMOTE_PORT_OFFSET
     ports = range(base_port, base_port + REMOTE_NODE_COUNT)
-    rate, link_port = options.link_mb_s * 1e6, options.base_port + LINK_PORT_OFFSET
-    link = Link(link_port, ports, rate, options.round_trip_ms / 1000)
+    link_port, scale = options.base_port + LINK_PORT_OFFSET, options.time_scale
+    rate, rtt_s = options.link_mb_s * 1e6 / scale, options.round_trip_ms / 1000 * scale
+    link = Link(link_port, ports, rate, rtt_s)
     link.start_process(stack)
     command = [find_server_binary("barrow"), "cluster", "up", "--dir", directory]
     command += ["--nodes", REMOTE_NODE_COUNT, "--base-port", base_port]
@@ -226,7 +242,7 @@ def measure_variant(options: argparse.Namespace, name: str) -> int:
         stack.callback(server.shutdown)
         settings += [f"webhooks.pipeline.url=http://{address[0]}:{address[1]}/"]
         settings += [f"webhooks.pipeline.buckets={BUCKET}"]
-        _, variant = define_variant(name)
+        _, variant = define_variant(name, faults=tuple(options.fault))
         variant = dataclasses.replace(variant, settings=(*variant.settings, *settings))
         return run_variants(options, [variant], lambda run: ReplicationRun(run, link).run_phases())
 
@@ -239,7 +255,8 @@ def main() -> int:
     add_option("--link-mb-s", type=float, default=math.inf, help="the rate of the link")
     add_option("--round-trip-ms", type=float, default=80)
     add_option("--parts", type=int, default=96, help="of the variant master")
-    add_option("--probers", type=int, default=1, help="clients that time events")
+    add_option("--fault", action="append", default=[], choices=("dead", "trickle"))
+    add_option("--probers", type=int, default=0, help="clients that time events")
     add_option("--warm-up", type=float, default=25, help="ingest time before the window")
     add_option("--window", type=float, default=30, help="measured ingest time")
     options = parse_options(parser)
