@@ -23,5 +23,5 @@ mod targets;
 pub use backlog::read_backlogs;
 pub use dispatcher::{Delivery, WRITE_LIFETIME};
 pub use error::{DeliveryError, TargetError, TargetResult};
-pub use replication::{CompareCopies, ComparisonPage, CopyDifference, RemoteCopy};
+pub use replication::{CompareCopies, ComparisonPage, CopyDifference, RemoteCopy, Transfers};
 pub use targets::*;

@@ -9,10 +9,10 @@ use barrow_config::matches_bucket_pattern;
 use barrow_protocol::records::{AttributeChange, Destination, Event};
 use barrow_set_client::ObjectStream;
 use barrow_types::{Checksum, Md5Digest, ObjectInfo, ObjectKey, ObjectLock, PartInfo, PartNumber};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::error::{DeliveryError, DeliveryResult, TargetResult};
+use crate::replication::Transfers;
 
 #[async_trait]
 pub trait Webhook: Send + Sync {
@@ -70,8 +70,12 @@ pub trait Remote: Send + Sync {
     ) -> TargetResult<()>;
 
     /// Should fail unless the key's current object has the entity tag of `replaced`. MinIO ignores that.
-    async fn add_delete_marker(&self, key: &ObjectKey, replaced: &RemoteObject, deadline: Instant)
-    -> TargetResult<()>;
+    async fn add_delete_marker(
+        &self,
+        key: &ObjectKey,
+        replaced: &RemoteObject,
+        deadline: Instant,
+    ) -> TargetResult<()>;
 
     /// Returns the id of an upload with the attributes and the kind of checksum of `object`.
     async fn create_upload(&self, key: &ObjectKey, object: &ObjectInfo) -> TargetResult<String>;
@@ -127,8 +131,7 @@ pub struct RemoteTarget {
     pub client: Box<dyn Remote>,
     /// The remote's bucket for each bucket that may use it.
     pub buckets: BTreeMap<String, String>,
-    /// Limits the large bodies that this node sends at a time.
-    pub transfers: Semaphore,
+    pub transfers: Transfers,
 }
 
 /// By name.

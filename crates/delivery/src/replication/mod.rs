@@ -19,6 +19,7 @@ mod multipart;
 mod object;
 mod part_tasks;
 mod recovery;
+mod transfers;
 mod validation;
 mod verification;
 
@@ -38,6 +39,7 @@ pub use self::comparison::{CompareCopies, ComparisonPage, CopyDifference};
 use self::lookup::CopyFinder;
 pub(crate) use self::part_tasks::PartTasks;
 pub use self::recovery::RemoteCopy;
+pub use self::transfers::Transfers;
 use crate::dispatcher::{Delivery, Predecessor, SETTLING_DELAY, WRITE_LIFETIME};
 use crate::error::{DeliveryError, DeliveryResult};
 use crate::targets::RemoteTarget;

@@ -20,7 +20,7 @@ use super::lookup::CopyFinder;
 use crate::error::{DeliveryError, DeliveryResult, TargetError};
 
 /// The parts of one object that are sent at a time. A link with a long round trip needs many.
-const MAX_PARTS_IN_FLIGHT: Limit<usize> = Limit::new(64, 2);
+const MAX_PARTS_IN_FLIGHT: Limit<usize> = Limit::new(96, 2);
 /// The attempt ends once parts have failed on this many nodes, or on all.
 const MAX_FAILED_NODES: usize = 6;
 /// The longest pause before a part that the remote has throttled is sent again.

@@ -11,15 +11,12 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
-use super::{QueueRun, is_deadline_near};
 use super::lookup::CopyFinder;
 use super::part_tasks::count_sent_bytes;
 use super::verification::find_binding_retention;
+use super::{QueueRun, is_deadline_near};
 use crate::error::{DeliveryError, DeliveryResult};
 use crate::targets::RemoteObject;
-
-/// A smaller object does not wait behind the parts of masters for one of the node's transfers.
-const MIN_LIMITED_SIZE: u64 = 1 << 20;
 
 /// The result of a search for a copy.
 enum Lookup {
@@ -75,7 +72,8 @@ impl QueueRun<'_> {
             // Without versioning, the request would delete the object for good.
             finder.check_versioning().await?;
             let deadline = self.confirm_claim().await?;
-            let result = finder.get_client().add_delete_marker(&finder.key, &current, deadline).await;
+            let result =
+                finder.get_client().add_delete_marker(&finder.key, &current, deadline).await;
             result.map_err(DeliveryError::from_write)?;
         }
         Ok(())
@@ -143,16 +141,14 @@ impl QueueRun<'_> {
         copy: &ObjectInfo,
         replaced: Option<&RemoteObject>,
     ) -> DeliveryResult<()> {
-        let (set, register) = (&self.key.set, self.key.register);
-        let _transfer = match copy.size >= MIN_LIMITED_SIZE {
-            true => finder.remote.transfers.acquire().await.ok(),
-            false => None,
-        };
+        let node_count = self.delivery.gateway.cluster.list_present_nodes().len();
         // The remote compares the body with its MD5.
-        let body = set.read_in_background(register, copy, 0..copy.size).await?;
+        let (body, _permit) =
+            finder.remote.transfers.open_body(self.key, copy, 0..copy.size, node_count).await?;
         let deadline = self.confirm_claim().await?;
         let body = self.confirm_before_last_byte(body, copy.size, deadline);
-        let result = finder.get_client().put_object(&finder.key, copy, replaced, body, deadline).await;
+        let result =
+            finder.get_client().put_object(&finder.key, copy, replaced, body, deadline).await;
         result.map_err(DeliveryError::from_write)?;
         count_sent_bytes(self.destination, copy.size);
         Ok(())
@@ -160,7 +156,12 @@ impl QueueRun<'_> {
 
     /// Returns `body`, which has `size` bytes, but fails instead of its last chunk if the queue has
     /// another claim by then. `deadline` is that of the previous confirmation.
-    fn confirm_before_last_byte(&self, body: ObjectStream, size: u64, deadline: Instant) -> ObjectStream {
+    fn confirm_before_last_byte(
+        &self,
+        body: ObjectStream,
+        size: u64,
+        deadline: Instant,
+    ) -> ObjectStream {
         let (mut confirmation, mut remaining) = (Some(self.confirm_claim().boxed()), size);
         let confirm_chunk = move |chunk: Bytes| {
             remaining -= chunk.len() as u64;

@@ -57,15 +57,16 @@ impl Delivery {
 
     async fn send_part(&self, call: &CopyPart) -> DeliveryResult<()> {
         let finder = self.create_finder(&call.key, &call.destination)?;
-        let _transfer = finder.remote.transfers.acquire().await;
         let opened = self.gateway.open_version(&call.key, Some(call.version)).await?;
         let manifest = opened.load_manifest().await?.filter(|it| call.part_index < it.parts.len());
         let parts = &manifest.ok_or(StoreError::NoSuchVersion)?.parts;
         let part = describe_part(&opened.info, parts, call.part_index);
         let start = parts[..call.part_index].iter().map(|part| part.size).sum();
+        let (range, node_count) =
+            (start..start + part.size, self.gateway.cluster.list_present_nodes().len());
         // The remote compares the body with the part's MD5.
-        let (key, range) = (&opened.key, start..start + part.size);
-        let body = key.set.read_in_background(key.register, &opened.info, range).await?;
+        let (body, _permit) =
+            finder.remote.transfers.open_body(&opened.key, &opened.info, range, node_count).await?;
         finder.get_client().upload_part(&finder.key, &call.remote_upload_id, &part, body).await?;
         count_sent_bytes(&call.destination, part.size);
         Ok(())

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use barrow_client::{Client, ClientOptions, Credentials, StatusCode};
 use barrow_config::LoadedTargets;
-use barrow_delivery::{RemoteTarget, TargetError, Targets, WebhookTarget};
-use tokio::sync::Semaphore;
+use barrow_delivery::{RemoteTarget, TargetError, Targets, Transfers, WebhookTarget};
 
 use self::remote::HttpRemote;
 use self::webhook::HttpWebhook;
@@ -28,13 +27,12 @@ pub fn create_targets(loaded: &LoadedTargets, region: &str) -> Result<Targets, S
         let client = HttpRemote::new(config, secret);
         let client = Box::new(client.map_err(|error| format!("remotes.{name}: {error}"))?);
         let (buckets, transfers) =
-            (config.buckets.clone(), Semaphore::new(config.transfers_per_node));
+            (config.buckets.clone(), Transfers::new(config.transfers_per_node));
         targets.remotes.insert(name.clone(), Arc::new(RemoteTarget { client, buckets, transfers }));
     }
     Ok(targets)
 }
 
-/// The queue of a key repeats what has failed, so the client makes one attempt.
 /// Returns the error for a response with `status`, which is not 2xx.
 fn convert_status(status: StatusCode, message: String) -> TargetError {
     match status {
@@ -45,6 +43,7 @@ fn convert_status(status: StatusCode, message: String) -> TargetError {
     }
 }
 
+/// The queue of a key repeats what has failed, so the client makes one attempt.
 fn create_client(
     endpoint: &str,
     credentials: Credentials,

@@ -210,7 +210,8 @@ impl Remote for HttpRemote {
         let request = create_request(Method::GET, key)
             .with_query("versionId", id)
             .with_header("range", format!("bytes={}-{}", range.start, range.end - 1));
-        let response = self.client.send_once(&request).and_then(StreamingResponse::check_status).await;
+        let response =
+            self.client.send_once(&request).and_then(StreamingResponse::check_status).await;
         let read_chunk = |mut response: StreamingResponse| async move {
             match response.read_chunk().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, response))),

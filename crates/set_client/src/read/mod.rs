@@ -57,8 +57,11 @@ impl SetClient {
         self.read_in_class(register, object, range, (check, IoClass::Client)).await
     }
 
-    /// Like [`Self::read_object`], in the share of the disks that repair has. It computes no MD5.
-    pub async fn read_in_background(
+    /// Like [`Self::read_object`], in replication's share of the disks. It computes no MD5.
+    ///
+    /// The stream holds one window of up to 64 MiB outside the clients' budget, so the caller must
+    /// limit the number of streams.
+    pub async fn read_for_copy(
         &self,
         register: RegisterId,
         object: &ObjectInfo,

@@ -106,10 +106,6 @@ impl ObjectReader {
             hasher: None,
             uses_cross_checksums: Arc::new(AtomicBool::new(true)),
         };
-        if class != IoClass::Client && reader.set.has_seeking_disks() {
-            // It reads only one part, which would end before the allowance has grown.
-            reader.allowed_bytes = MAX_WINDOW_BYTES;
-        }
         reader.start_windows(true);
         // A read whose windows have all started usually ends early in the grace period of deletion.
         reader.lease_task = Some(match reader.remainder {
@@ -175,17 +171,21 @@ impl ObjectReader {
             let is_demand = is_consumer_waiting && self.in_flight.is_empty();
             let is_whole_part = window.is_whole_part();
             let mut remainder = None;
-            let choose_size = |mut headroom: Headroom| {
-                if self.class != IoClass::Client {
-                    // A slow link holds its windows for long, and must leave clients their large ones.
-                    headroom.large_window_bytes /= 4;
-                }
-                let size =
-                    choose_window_size(self.allowed_bytes, bytes_in_flight, is_demand, headroom)?;
+            let (is_client, resources) = (self.class == IoClass::Client, &self.set.resources);
+            let choose_size = |headroom| {
+                let size = match is_client {
+                    true => choose_window_size(
+                        self.allowed_bytes,
+                        bytes_in_flight,
+                        is_demand,
+                        headroom,
+                    )?,
+                    false => is_demand.then(|| self.choose_copy_window_size())?,
+                };
                 remainder = window.split_off(size);
                 Some(window.get_memory_size())
             };
-            let budget = &self.set.resources.read_budget;
+            let budget = if is_client { &resources.read_budget } else { &resources.copy_memory };
             let Some(reservation) = budget.reserve_bytes(self.set.id, choose_size) else { return };
             let needs_check = match find_crc(&window.part) {
                 // The fetch of a single window compares the CRC itself.
@@ -202,6 +202,11 @@ impl ObjectReader {
                 started_at: Instant::now(),
             });
         }
+    }
+
+    /// A copy has many parts in flight, so it needs no read-ahead within one.
+    fn choose_copy_window_size(&self) -> usize {
+        if self.set.has_seeking_disks() { MAX_WINDOW_BYTES } else { STANDARD_WINDOW_BYTES }
     }
 
     fn spawn_fetch(

@@ -46,6 +46,8 @@ pub struct Resources {
     pub manifests: Mutex<ManifestCache>,
     pub hints: HintStore,
     pub read_budget: ReadBudget,
+    /// Only counts the windows of replication, which limits its own readers.
+    pub copy_memory: ReadBudget,
     pub rebuild_budget: RebuildBudget,
     pub stripe_crcs: PartTasks<StripeCrcs>,
     /// The searches for the members whose shard of a part is wrong.
@@ -74,6 +76,7 @@ impl Resources {
             manifests: Mutex::default(),
             hints: HintStore::new(config.write.get_straggler_budget_bytes()),
             read_budget: ReadBudget::default(),
+            copy_memory: ReadBudget::default(),
             rebuild_budget: RebuildBudget::default(),
             stripe_crcs: PartTasks::default(),
             diagnoses: PartTasks::default(),

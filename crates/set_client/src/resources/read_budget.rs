@@ -57,7 +57,7 @@ impl ReadBudget {
         })?;
         *total_bytes += byte_count;
         *set_bytes += byte_count;
-        metrics::gauge!("barrow_read_buffered_bytes").set(*total_bytes as f64);
+        metrics::gauge!("barrow_read_buffered_bytes").increment(byte_count as f64);
         Some(Reservation { budget: self.clone(), set, byte_count })
     }
 }
@@ -67,7 +67,7 @@ impl Drop for Reservation {
         let mut usage = self.budget.0.lock();
         usage.total_bytes -= self.byte_count;
         usage.set_bytes.entry(self.set).and_modify(|bytes| *bytes -= self.byte_count);
-        metrics::gauge!("barrow_read_buffered_bytes").set(usage.total_bytes as f64);
+        metrics::gauge!("barrow_read_buffered_bytes").decrement(self.byte_count as f64);
     }
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use barrow_delivery::{
-    Remote, RemoteObject, RemoteTarget, TargetError, TargetResult, Targets, Webhook, WebhookTarget,
+    Remote, RemoteObject, RemoteTarget, TargetError, TargetResult, Targets, Transfers, Webhook,
+    WebhookTarget,
 };
 use barrow_protocol::records::{AttributeChange, Event, SOURCE_VERSION_HEADER};
 use barrow_set_client::ObjectStream;
@@ -16,7 +17,6 @@ use barrow_types::{Md5Digest, ObjectInfo, ObjectKey, PartInfo, PartNumber};
 use futures::TryStreamExt;
 use md5::{Digest, Md5};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Random;
@@ -55,7 +55,8 @@ impl TargetState {
     fn find_object(&self, key: &ObjectKey, id: Option<&str>) -> Option<RemoteObject> {
         let versions = self.versions.get(key)?;
         let index = id.map_or(versions.len().checked_sub(1), |id| id.parse().ok())?;
-        let ObjectInfo { size, etag, checksum, attributes, .. } = versions.get(index)?.object.as_ref()?;
+        let ObjectInfo { size, etag, checksum, attributes, .. } =
+            versions.get(index)?.object.as_ref()?;
         let source_id = attributes.headers.get(SOURCE_VERSION_HEADER);
         Some(RemoteObject {
             id: index.to_string(),
@@ -70,7 +71,10 @@ impl TargetState {
 
     fn get_object_mut(&mut self, key: &ObjectKey, id: &str) -> &mut ObjectInfo {
         let index: usize = id.parse().expect("the id comes from this remote");
-        self.versions.get_mut(key).and_then(|it| it[index].object.as_mut()).expect("no copy is deleted")
+        self.versions
+            .get_mut(key)
+            .and_then(|it| it[index].object.as_mut())
+            .expect("no copy is deleted")
     }
 
     fn add_version(&mut self, key: ObjectKey, object: Option<ObjectInfo>) {
@@ -120,7 +124,7 @@ impl SimulatedTargets {
         let bucket_patterns = buckets.keys().cloned().collect();
         let webhook = WebhookTarget { client: Box::new(self.clone()), bucket_patterns };
         let remote =
-            RemoteTarget { client: Box::new(self.clone()), buckets, transfers: Semaphore::new(2) };
+            RemoteTarget { client: Box::new(self.clone()), buckets, transfers: Transfers::new(2) };
         Targets {
             webhooks: [(WEBHOOK_NAME.to_owned(), Arc::new(webhook))].into(),
             remotes: [(REMOTE_NAME.to_owned(), Arc::new(remote))].into(),
@@ -146,7 +150,8 @@ impl SimulatedTargets {
         if !self.random.generate_bool(self.state.lock().failure_rate.clamp(0.0, 0.3)) {
             return self.send_request(apply).await;
         }
-        let (state, delay) = (self.state.clone(), self.random.generate_offset(MAX_LATE_WRITE_DELAY));
+        let (state, delay) =
+            (self.state.clone(), self.random.generate_offset(MAX_LATE_WRITE_DELAY));
         tokio::spawn(async move {
             sleep(delay).await;
             apply(&mut state.lock())

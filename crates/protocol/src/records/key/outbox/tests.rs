@@ -251,7 +251,8 @@ fn queue_outlasts_its_versions_until_the_holder_of_its_claim_removes_it() {
     let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
     let (id, destination) = (put_object(record, policy), &create_destination());
     let result = create_result(record, id);
-    delete_version(record, &DeleteRequest { version: Some(id), ..Default::default() }, policy).unwrap();
+    delete_version(record, &DeleteRequest { version: Some(id), ..Default::default() }, policy)
+        .unwrap();
     let claim = record.claim_copy_queue(destination, Some(result.claim), NodeId(4)).unwrap();
     record_copy(record, &result);
     assert!(record.find_copy_queue(destination).is_some());
