@@ -46,10 +46,11 @@ impl Gateway {
     ) -> Result<(), StoreError> {
         let policy = self.read_unconfirmed_policy(key).await?;
         let begin = |record: &mut KeyRecord| {
-            record.begin_existing_scan(selection, &defer_delivery(policy.get_policy()));
-            record.needs_existing_scan(selection).then(|| record.clone())
+            let number =
+                record.begin_existing_scan(selection, &defer_delivery(policy.get_policy()));
+            number.map(|number| (number, record.clone()))
         };
-        let Some(record) = key.change_record(begin).await? else { return Ok(()) };
+        let Some((number, record)) = key.change_record(begin).await? else { return Ok(()) };
         for label in self.list_version_labels(key, &record, 0).await? {
             let upload = key.get_upload_ref(label.upload);
             // An earlier read of the key's record would miss a version that has become current.
@@ -61,7 +62,7 @@ impl Gateway {
                     .await?;
             }
         }
-        key.change_record(|record| record.finish_existing_scan(selection)).await
+        key.change_record(|record| record.finish_existing_scan(selection.destination, number)).await
     }
 }
 

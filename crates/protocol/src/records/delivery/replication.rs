@@ -118,7 +118,9 @@ pub(crate) struct ExistingScan {
     /// [`ExistingSelection::compute_digest`] of the rules that every version since the start of the
     /// scan has been published with.
     pub rules_digest: u64,
-    pub is_complete: bool,
+    /// Distinguishes a running scan from an earlier one, whose worker can have missed a version. `None`
+    /// once it is complete.
+    pub number: Option<u64>,
 }
 
 /// The copies of one version, by destination.

@@ -148,35 +148,44 @@ impl KeyRecord {
 
     /// Returns whether a version that `selection` applies to may not have been queued.
     pub fn needs_existing_scan(&self, selection: &ExistingSelection) -> bool {
-        let complete = ExistingScan { rules_digest: selection.compute_digest(), is_complete: true };
+        let complete = ExistingScan { rules_digest: selection.compute_digest(), number: None };
         self.current.is_some()
             && self.optional.existing_scans.get(selection.destination) != Some(&complete)
     }
 
-    /// The caller then queues the selected versions, and calls [`Self::finish_existing_scan`]. This
-    /// does all of that if the key has only one version.
-    pub fn begin_existing_scan(&mut self, selection: &ExistingSelection, policy: &WritePolicy) {
-        let Some(mut version) = self.copy_current().filter(|_| self.needs_existing_scan(selection))
-        else {
-            return;
-        };
+    /// Returns the number of the scan, which may be running already. The caller then queues the selected
+    /// versions, and calls [`Self::finish_existing_scan`]. This does all of that, and returns `None`, if
+    /// the key has only one version.
+    pub fn begin_existing_scan(
+        &mut self,
+        selection: &ExistingSelection,
+        policy: &WritePolicy,
+    ) -> Option<u64> {
+        let mut version = self.copy_current().filter(|_| self.needs_existing_scan(selection))?;
         let (destination, rules_digest) = (selection.destination, selection.compute_digest());
-        let is_complete = self.history.as_ref().is_none_or(|it| !it.may_have_noncurrent());
-        let scan = ExistingScan { rules_digest, is_complete };
-        self.optional.existing_scans.insert(destination.clone(), scan);
-        if is_complete
-            && !version.copies.contains_key(destination)
+        let mut number = None;
+        if self.history.as_ref().is_some_and(|it| it.may_have_noncurrent()) {
+            let scan = self.optional.existing_scans.get(destination);
+            let running =
+                scan.filter(|it| it.rules_digest == rules_digest).and_then(|it| it.number);
+            number = Some(running.unwrap_or_else(|| self.issue_outbox_number(policy.now)));
+        } else if !version.copies.contains_key(destination)
             && selection.selects_version(&self.key.key, &version)
         {
             self.queue_version(&mut version, destination, CopyReason::Comparison, policy);
             self.store_changed_version(version, false);
         }
+        self.optional
+            .existing_scans
+            .insert(destination.clone(), ExistingScan { rules_digest, number });
+        number
     }
 
-    /// Has no effect if a version has been published with other rules since the scan began.
-    pub fn finish_existing_scan(&mut self, selection: &ExistingSelection) {
-        if let Some(scan) = self.optional.existing_scans.get_mut(selection.destination) {
-            scan.is_complete |= scan.rules_digest == selection.compute_digest();
+    /// Has no effect if a version has been published with other rules, or a copy has been cancelled,
+    /// since the scan `number` began.
+    pub fn finish_existing_scan(&mut self, destination: &Destination, number: u64) {
+        if let Some(scan) = self.optional.existing_scans.get_mut(destination) {
+            scan.number.take_if(|running| *running == number);
         }
     }
 
@@ -341,7 +350,7 @@ impl KeyRecord {
         for selection in ExistingSelection::list_selections(rules, &self.key.key) {
             let (destination, rules_digest) = (selection.destination, selection.compute_digest());
             let scan = match is_first_version {
-                true => Some(ExistingScan { rules_digest, is_complete: true }),
+                true => Some(ExistingScan { rules_digest, number: None }),
                 false => previous.get(destination).copied(),
             };
             let scan = scan.filter(|scan| scan.rules_digest == rules_digest);

@@ -220,13 +220,16 @@ fn publication_with_outdated_rules_needs_another_scan() {
     put_object(record, policy);
     assert!(!record.needs_existing_scan(selection));
     put_object(record, &create_policy_without_rules());
-    record.begin_existing_scan(selection, policy);
+    let outdated = record.begin_existing_scan(selection, policy).unwrap();
     put_object(record, &create_policy_without_rules());
-    record.finish_existing_scan(selection);
+    record.finish_existing_scan(selection.destination, outdated);
     assert!(record.needs_existing_scan(selection));
-    record.begin_existing_scan(selection, policy);
+    let number = record.begin_existing_scan(selection, policy).unwrap();
+    record.finish_existing_scan(selection.destination, outdated);
+    assert!(record.needs_existing_scan(selection));
     put_object(record, policy);
-    record.finish_existing_scan(selection);
+    assert_eq!(record.begin_existing_scan(selection, policy), Some(number));
+    record.finish_existing_scan(selection.destination, number);
     assert!(!record.needs_existing_scan(selection));
 }
 
