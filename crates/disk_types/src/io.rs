@@ -13,4 +13,6 @@ pub enum IoClass {
     Client,
     Repair,
     Scrub,
+    /// Only a cluster at version 5 has replication, so no older node gets this.
+    Replication,
 }

@@ -36,17 +36,18 @@ const EXCLUSIVE_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const METADATA_LANE: usize = 0;
 /// Their readers fetch ahead, whereas a client probably waits for a small read.
 const LARGE_READ_LANE: usize = 3;
-const LANE_CLASSES: [IoClass; 6] = [
+const LANE_CLASSES: [IoClass; 7] = [
     IoClass::Metadata,
     IoClass::Client,
     IoClass::Client,
     IoClass::Client,
     IoClass::Repair,
     IoClass::Scrub,
+    IoClass::Replication,
 ];
 /// Shares of a saturated disk, by lane: metadata (unused), the writes, small reads and large reads of
-/// clients, repair and scrub. Against client writes alone, repair gets 14% and scrub 3%.
-const LANE_WEIGHTS: [u64; 6] = [1, 56, 56, 56, 9, 2];
+/// clients, repair, scrub and replication. Against client writes alone, the last three get 14%, 3% and 10%.
+const LANE_WEIGHTS: [u64; 7] = [1, 56, 56, 56, 9, 2, 6];
 /// What each waiting large read adds to the weight of its lane: about as much as each of the shards
 /// that a saturated disk has queued.
 const LARGE_READ_WEIGHT: u64 = 2;
@@ -141,6 +142,7 @@ impl<J> Queue<J> {
             (IoClass::Client, _) => 2,
             (IoClass::Repair, _) => 4,
             (IoClass::Scrub, _) => 5,
+            (IoClass::Replication, _) => 6,
         };
         let waiting_lanes = self.lanes[METADATA_LANE + 1..].iter().filter(|it| !it.jobs.is_empty());
         let virtual_time =
@@ -219,7 +221,7 @@ impl<J> Queue<J> {
 
     fn get_backlog(&self, now: Instant) -> Backlog {
         let has_reads = |(lane, class): (&Lane<J>, IoClass)| {
-            matches!(class, IoClass::Client | IoClass::Repair)
+            matches!(class, IoClass::Client | IoClass::Repair | IoClass::Replication)
                 && lane.get_next_transfer().is_some_and(|transfer| !transfer.is_write())
         };
         let rate = self.read_rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);

@@ -126,6 +126,17 @@ fn repair_gets_its_share_of_a_saturated_disk_and_all_of_an_idle_one() {
 }
 
 #[test]
+fn backlog_of_replication_does_not_delay_repair() {
+    let mut model = Model::new();
+    for class in [IoClass::Replication, IoClass::Repair] {
+        model.submit_writes(Write { class, ..PLAIN }, 2000);
+    }
+    let finished = model.advance_time(20 * SECOND);
+    let repair_count = finished.iter().filter(|write| write.class == IoClass::Repair).count();
+    assert!((550..=650).contains(&repair_count), "{repair_count} of {} jobs", finished.len());
+}
+
+#[test]
 fn stalled_shard_writes_are_bounded_and_do_not_delay_metadata() {
     let mut model = Model::new();
     model.submit_writes(Write { delay: 1000 * SECOND, ..PLAIN }, 500);
