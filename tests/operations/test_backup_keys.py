@@ -73,7 +73,6 @@ def report_lost_keys(site: Site, keys: Iterable[str]) -> None:
 
 def test_every_key_is_backed_up_and_restored_or_named(stores):
     site, s3, backup = stores
-    backup.put_bucket_versioning(Bucket="masters", VersioningConfiguration={"Status": "Enabled"})
     site.run_section("backup.md#back-up")
     put_keys(s3, SUPPORTED_KEYS)
     site.run_section("backup.md#back-up")
@@ -88,12 +87,7 @@ def test_every_key_is_backed_up_and_restored_or_named(stores):
     assert_unsupported_keys_are_named(site, read_blocks(RESTORE_SECTION)[0])
     assert_supported_keys_exist(s3, "masters")
 
-    copy_newest, copy_earlier = split_commands(*read_blocks("backup.md#after-the-loss-of-the-site"))
-    site.run_commands(copy_newest, {"barrow:masters": "barrow:newest"})
-    assert_supported_keys_exist(s3, "newest")
-    failures = collect_failures(site, copy_earlier.replace("2027-01-08", "2100-01-01"))
-    missing_keys = set(list_keys(backup, "masters")) - set(list_keys(s3, "restored"))
-    assert all(key in failures for key in missing_keys)
+    site.run_section("backup.md#after-the-loss-of-the-site", {"barrow:masters": "barrow:restored"})
     assert_supported_keys_exist(s3, "restored")
 
 

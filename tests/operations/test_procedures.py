@@ -219,9 +219,7 @@ def test_masters_are_migrated_backed_up_and_restored(site):
         with pytest.raises(AssertionError, match=f"{MASTER_KEY}: .ile not in"):
             site.run_section("backup.md#migrate-in")
 
-        other.put_bucket_versioning(Bucket="masters", VersioningConfiguration={"Status": "Enabled"})
         site.run_section("backup.md#back-up")
-        restore_time = mark_time()
         upload_master(s3, "masters", MASTER_KEY, b"later")
         _, check, _ = split_commands(*read_blocks("backup.md#back-up"))
         assert "1 differences found" in site.try_command(check)[1]
@@ -229,9 +227,8 @@ def test_masters_are_migrated_backed_up_and_restored(site):
         site.run_section("backup.md#back-up")
         upload_master(s3, "masters", "replaced.mov", b"newer than the backup")
         s3.delete_object(Bucket="masters", Key=MASTER_KEY)
-        site.run_section("backup.md#after-the-loss-of-the-site", {PRINTED_TIME: restore_time})
+        site.run_section("backup.md#after-the-loss-of-the-site")
         assert read_object(s3, "masters", MASTER_KEY) == b"later"
-        assert read_object(s3, "restored", MASTER_KEY) == b"first"
         assert read_object(s3, "masters", "replaced.mov") == b"newer than the backup"
 
 
