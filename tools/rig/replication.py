@@ -132,6 +132,8 @@ class ReplicationRun(SteadyRun):
 
     def measure_master(self) -> Report:
         """Measure from the request that sets the rule until the master is COMPLETED."""
+        # After unthrottled writes, the nodes would take their disks for SSDs.
+        self.disk_set.apply_faults(is_throttled=True)
         self.load.start_phase()
         self.load.wait_for_phase("read")
         [master] = self.s3.list_objects_v2(Bucket=BUCKET)["Contents"]
