@@ -67,7 +67,8 @@ impl SetClient {
         object: &ObjectInfo,
         range: Range<u64>,
     ) -> Result<ObjectStream, StoreError> {
-        self.read_in_class(register, object, range, (PartCheck::CrcOnly, IoClass::Replication)).await
+        self.read_in_class(register, object, range, (PartCheck::CrcOnly, IoClass::Replication))
+            .await
     }
 
     async fn read_in_class(
