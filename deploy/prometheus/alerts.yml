@@ -150,7 +150,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.disk }} cannot keep up with the records of its set"
-          runbook: docs/repair.md#status
+          runbook: docs/monitoring.md#status
       - alert: BarrowDiskUnchecked
         expr: barrow_disk_unchecked == 1 and barrow_disk_live == 1
         for: 1d
@@ -185,7 +185,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Background work on {{ or $labels.disk $labels.instance }} keeps failing or is stuck; status names it"
-          runbook: docs/repair.md#workers
+          runbook: docs/monitoring.md#workers
 
       - alert: BarrowDiskFull
         expr: barrow_disk_full == 1
@@ -222,7 +222,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log"
-          runbook: docs/monitoring.md#audit-log
+          runbook: docs/audit.md#store-the-log
       - alert: BarrowReloadFailed
         expr: barrow_config_reload_failed == 1
         labels: { severity: warning }
