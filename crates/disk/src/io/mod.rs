@@ -9,6 +9,7 @@ mod slices;
 mod sync_turn;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::sync::{Arc, OnceLock};
 

@@ -5,15 +5,17 @@
 //! later jobs have overtaken is a straggler: it keeps its thread but leaves the window. Every running
 //! job counts against the node's [budget](crate::budget) of threads.
 //!
-//! On a disk that seeks, [`Slices`] also decides when each kind of transfer may run.
+//! On a disk that seeks, [`Slices`] also decides when each kind of transfer may run. On any other, the
+//! window is also limited [by its time](super::window).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::rate::{RateEstimator, Sample};
+use super::rate::Sample;
 use super::slices::{Backlog, Group, Slices, compute_read_slice_time};
+use super::window::{Direction, Entry};
 use super::{IoClass, MAX_HARD_DISK_BYTES_PER_SECOND, Request, Transfer};
 use crate::DiskLoad;
 use crate::budget::{Charge, Demand, DiskAccounts};
@@ -21,7 +23,7 @@ use crate::budget::{Charge, Demand, DiskAccounts};
 const MAX_RUNNING_METADATA_JOBS: usize = 16;
 /// Includes stragglers.
 const MAX_RUNNING_DATA_JOBS: usize = 48;
-/// The window is full when it has both this many jobs and this many bytes.
+/// At any speed, the window is full when it has both this many jobs and this many bytes.
 const WINDOW_JOB_COUNT: usize = 4;
 const WINDOW_BYTES: u64 = 4 << 20;
 /// While the node is short of threads, a window grows to only this many jobs.
@@ -76,11 +78,19 @@ struct RunningJob {
     id: JobId,
     transfer: Transfer,
     started_at: Instant,
+    /// Present if the job moves shard bytes.
+    entry: Option<Entry>,
     /// The cost of the jobs that started later and finished earlier.
     overtaking_cost: u64,
     /// Whether this is a large read that the next one may overlap.
     allows_next_read: bool,
     _thread: Charge,
+}
+
+impl RunningJob {
+    fn is_straggler(&self) -> bool {
+        self.overtaking_cost >= 2 * get_cost(self.transfer)
+    }
 }
 
 pub struct Queue<J> {
@@ -100,8 +110,8 @@ pub struct Queue<J> {
     pub slices: Slices,
     /// When the last call of [`Self::start_job`] must be repeated, if no job arrives or ends before.
     pub wake_at: Option<Instant>,
-    write_rate: RateEstimator,
-    read_rate: RateEstimator,
+    writes: Direction,
+    reads: Direction,
 }
 
 fn get_cost(transfer: Transfer) -> u64 {
@@ -124,8 +134,8 @@ impl<J> Queue<J> {
             queued_write_bytes: 0,
             slices: Slices::new(now),
             wake_at: None,
-            write_rate: RateEstimator::default(),
-            read_rate: RateEstimator::default(),
+            writes: Direction::new(now),
+            reads: Direction::new(now),
         }
     }
 
@@ -192,10 +202,15 @@ impl<J> Queue<J> {
             METADATA_LANE => self.accounts.metadata_threads.charge(1),
             _ => self.accounts.transfer_threads.charge(1),
         };
+        let entry = (transfer != Transfer::None).then(|| {
+            let running = self.list_window_entries();
+            self.get_direction(transfer).record_start(transfer.get_size(), &running, now)
+        });
         self.running.push(RunningJob {
             id,
             transfer,
             started_at: now,
+            entry,
             overtaking_cost: 0,
             allows_next_read: false,
             _thread,
@@ -214,7 +229,7 @@ impl<J> Queue<J> {
     /// Returns 2 if no transfer has finished in the time that a whole window takes, and otherwise
     /// one. If every job in the window straggles, only a job beyond the window can overtake them.
     fn get_window_factor(&self, now: Instant) -> usize {
-        let rate = self.write_rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);
+        let rate = self.writes.rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);
         let idle_bytes = (now - self.transfer_finished_at).as_secs_f64() * rate as f64;
         if idle_bytes > WINDOW_BYTES as f64 { 2 } else { 1 }
     }
@@ -224,7 +239,7 @@ impl<J> Queue<J> {
             matches!(class, IoClass::Client | IoClass::Repair | IoClass::Replication)
                 && lane.get_next_transfer().is_some_and(|transfer| !transfer.is_write())
         };
-        let rate = self.read_rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);
+        let rate = self.reads.rate.get_rate(now).map_or(0, |rate| rate.bytes_per_second);
         let read_slice_time = compute_read_slice_time(rate);
         let has_reads = self.lanes.iter().zip(LANE_CLASSES).any(has_reads)
             || self.large_read_started_at.is_some_and(|time| now < time + read_slice_time);
@@ -236,10 +251,18 @@ impl<J> Queue<J> {
         self.running.iter().filter(|job| job.id.lane != METADATA_LANE)
     }
 
+    fn list_window_entries(&self) -> Vec<Entry> {
+        let window = self.list_running_transfers().filter(|job| !job.is_straggler());
+        window.filter_map(|job| job.entry).collect()
+    }
+
+    fn get_direction(&mut self, transfer: Transfer) -> &mut Direction {
+        if transfer.is_write() { &mut self.writes } else { &mut self.reads }
+    }
+
     fn is_window_full(&self, now: Instant) -> bool {
         let transfers = self.list_running_transfers();
-        let window =
-            transfers.clone().filter(|job| job.overtaking_cost < 2 * get_cost(job.transfer));
+        let window = transfers.clone().filter(|job| !job.is_straggler());
         let window_bytes: u64 = window.clone().map(|job| get_cost(job.transfer)).sum();
         let factor = self.get_window_factor(now);
         let is_starved = window.clone().count() < factor * MIN_WINDOW_JOB_COUNT;
@@ -280,9 +303,13 @@ impl<J> Queue<J> {
     /// The kernel cuts a large read into dozens of commands. An idle drive runs them in order, with one
     /// seek. A busy one resumes at whichever is nearest, and needs about four. So it runs alone,
     /// until it [allows the next one](Self::allow_next_read).
-    fn get_start_time(&self, transfer: Transfer, now: Instant) -> Instant {
+    fn get_start_time(&mut self, transfer: Transfer, now: Instant) -> Instant {
         if !self.slices.detector.may_seek() {
-            return now;
+            if transfer == Transfer::None {
+                return now;
+            }
+            let running = self.list_window_entries();
+            return self.get_direction(transfer).get_start_time(&running, now);
         }
         let may_overlap = transfer.is_large_read() && self.list_running_transfers().count() == 1;
         self.list_running_transfers()
@@ -310,12 +337,10 @@ impl<J> Queue<J> {
         let service_time = now - job.started_at.max(self.transfer_finished_at);
         let sample =
             Sample { bytes: job.transfer.get_size(), service_time, latency: now - job.started_at };
-        match job.transfer {
-            Transfer::Read(_) if succeeded => self.read_rate.record_sample(sample, now),
-            Transfer::Write(_) if succeeded => self.write_rate.record_sample(sample, now),
-            // It may have reached only the cache, so `finish_sync` measures it.
-            Transfer::GroupedWrite(_) if succeeded => {}
-            _ => return,
+        let Some(entry) = job.entry.filter(|_| succeeded) else { return };
+        // A grouped write may have reached only the cache, so `finish_sync` measures it.
+        if !matches!(job.transfer, Transfer::GroupedWrite(_)) {
+            self.get_direction(job.transfer).record_finish(entry, sample, now);
         }
         self.transfer_finished_at = now;
         for earlier in &mut self.running[..index] {
@@ -348,7 +373,7 @@ impl<J> Queue<J> {
         if bytes > 0 {
             let service_time = latency.mul_f64(bytes as f64 / total_bytes as f64);
             for _ in 0..shard_count {
-                self.write_rate.record_sample(Sample { bytes, service_time, latency }, now);
+                self.writes.rate.record_sample(Sample { bytes, service_time, latency }, now);
             }
         }
     }
@@ -359,12 +384,12 @@ impl<J> Queue<J> {
 
     pub fn get_load(&self, now: Instant) -> DiskLoad {
         let stalled_since = self.running.get(1).map(|job| job.started_at.max(self.job_finished_at));
-        let mut read_rate = self.read_rate.get_rate(now);
+        let mut read_rate = self.reads.rate.get_rate(now);
         if let Some(rate) = read_rate.as_mut().filter(|_| self.slices.detector.is_known_to_seek()) {
             rate.bytes_per_second = rate.bytes_per_second.min(MAX_HARD_DISK_BYTES_PER_SECOND);
         }
         DiskLoad {
-            write_rate: self.write_rate.get_rate(now),
+            write_rate: self.writes.rate.get_rate(now),
             read_rate,
             backlog_bytes: self.backlog_bytes,
             client_idle_time: self.client_active_at.map(|time| now - time),

@@ -440,9 +440,9 @@ impl Database {
             return Ok(false);
         }
         let offset = self.log_offset.fetch_add(bytes.len() as u64, Ordering::AcqRel);
-        let padded_size = (offset + bytes.len() as u64).next_multiple_of(LOG_GROWTH_BYTES);
-        if padded_size > offset.next_multiple_of(LOG_GROWTH_BYTES) {
-            bytes.resize((padded_size - offset) as usize, 0);
+        let end = offset + bytes.len() as u64;
+        if end > self.file.access_log(|log| log.get_size())? {
+            bytes.resize((end.next_multiple_of(LOG_GROWTH_BYTES) - offset) as usize, 0);
         }
         let is_appended = self.file.access_log(|log| {
             match log.write_all_at(&bytes, offset).and_then(|()| log.sync_data()) {

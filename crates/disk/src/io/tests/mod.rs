@@ -13,14 +13,15 @@ use super::{IoClass, Request, Transfer};
 const MB: u64 = 1_000_000;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// A write of 1 MB that finishes `delay` after its transfer.
+/// A write that finishes `delay` after its transfer.
 #[derive(Clone, Copy, Debug)]
 struct Write {
     class: IoClass,
+    size: u64,
     delay: Duration,
 }
 
-const PLAIN: Write = Write { class: IoClass::Client, delay: Duration::ZERO };
+const PLAIN: Write = Write { class: IoClass::Client, size: MB, delay: Duration::ZERO };
 const STRAGGLER: Write = Write { delay: Duration::from_secs(4), ..PLAIN };
 
 struct Model {
@@ -34,18 +35,14 @@ struct Model {
 impl Model {
     fn new() -> Self {
         let now = Instant::now();
-        Self {
-            queue: Queue::new(Default::default(), now),
-            bandwidth: 50 * MB,
-            now,
-            busy_until: now,
-            running: BTreeMap::new(),
-        }
+        let mut queue = Queue::new(Default::default(), now);
+        queue.slices.detector.record_sync(Duration::ZERO, None, now);
+        Self { queue, bandwidth: 50 * MB, now, busy_until: now, running: BTreeMap::new() }
     }
 
     fn submit_writes(&mut self, write: Write, count: usize) {
-        let request =
-            Request { class: write.class, transfer: Transfer::Write(MB), since: self.now };
+        let transfer = Transfer::Write(write.size);
+        let request = Request { class: write.class, transfer, since: self.now };
         for _ in 0..count {
             self.queue.push_job(request, write, self.now).unwrap();
         }
@@ -57,12 +54,16 @@ impl Model {
         loop {
             while let Some((id, write)) = self.queue.start_job(self.now) {
                 self.busy_until = self.busy_until.max(self.now)
-                    + SECOND.mul_f64(MB as f64 / self.bandwidth as f64);
+                    + SECOND.mul_f64(write.size as f64 / self.bandwidth as f64);
                 self.running.insert((self.busy_until + write.delay, id), write);
             }
-            let Some(next) = self.running.first_entry().filter(|entry| entry.key().0 <= end) else {
-                self.now = end;
-                return finished;
+            let wake_at = self.queue.wake_at.map_or(end, |time| time.min(end));
+            let Some(next) = self.running.first_entry().filter(|it| it.key().0 <= wake_at) else {
+                self.now = wake_at;
+                if wake_at == end {
+                    return finished;
+                }
+                continue;
             };
             let ((time, id), write) = next.remove_entry();
             self.now = time;
@@ -88,6 +89,46 @@ fn disk_stays_busy_while_a_tenth_of_the_writes_straggle() {
         assert!((30 * MB..80 * MB).contains(&model.get_rate()), "rate {}", model.get_rate());
     }
     assert!(finished_count + model.running.len() >= 60 * 50);
+}
+
+#[test]
+fn slow_disk_has_little_work_ahead_of_metadata_and_stays_busy() {
+    let (mut model, write) = (Model::new(), Write { size: MB / 8, ..PLAIN });
+    model.submit_writes(write, 2000);
+    model.advance_time(SECOND);
+    model.bandwidth = 2 * MB;
+    model.advance_time(5 * SECOND);
+    let mut finished_count = 0;
+    for _ in 0..600 {
+        finished_count += model.advance_time(SECOND / 10).len();
+        assert!(model.busy_until - model.now < SECOND / 5, "{:?}", model.busy_until - model.now);
+    }
+    assert!(finished_count >= 60 * 16 - 1, "{finished_count} writes");
+}
+
+#[test]
+fn slow_disk_stays_busy_while_writes_straggle() {
+    let (mut model, mut random) = (Model::new(), fastrand::Rng::with_seed(1));
+    model.bandwidth = 2 * MB;
+    for _ in 0..4000 {
+        let write = if random.f64() < 0.05 { STRAGGLER } else { PLAIN };
+        model.submit_writes(Write { size: MB / 8, ..write }, 1);
+    }
+    let started_count = model.advance_time(200 * SECOND).len() + model.running.len();
+    assert!(started_count >= 200 * 16 * 99 / 100, "{started_count} writes");
+}
+
+#[test]
+fn window_covers_a_latency_that_begins_at_saturation() {
+    for latency_ms in [20, 70, 100, 300, 1000] {
+        let (mut model, delay) = (Model::new(), Duration::from_millis(latency_ms));
+        model.bandwidth = 2 * MB;
+        model.submit_writes(Write { size: MB / 8, ..PLAIN }, 50);
+        model.submit_writes(Write { size: MB / 8, delay, ..PLAIN }, 3000);
+        model.advance_time(40 * SECOND);
+        let count = model.advance_time(100 * SECOND).len();
+        assert!(count >= 100 * 16 * 9 / 10, "{count} writes with {latency_ms} ms");
+    }
 }
 
 #[test]
