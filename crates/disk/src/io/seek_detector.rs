@@ -18,6 +18,8 @@ const MAX_BALANCE: i32 = 4;
 /// of those trials low.
 const TRIAL_INTERVAL_FACTOR: u32 = 100;
 const MIN_TRIAL_INTERVAL: Duration = Duration::from_mins(1);
+/// A device that is certain to seek is measured only this often.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct SeekDetector {
@@ -25,6 +27,7 @@ pub struct SeekDetector {
     balance: i32,
     /// Until then, slow fsyncs are explained by the latency of the device.
     next_trial_at: Option<Instant>,
+    measured_at: Option<Instant>,
 }
 
 impl SeekDetector {
@@ -35,6 +38,11 @@ impl SeekDetector {
 
     pub fn is_known_to_seek(&self) -> bool {
         self.balance > 0
+    }
+
+    pub fn needs_measurement(&self, now: Instant) -> bool {
+        self.balance < MAX_BALANCE
+            || self.measured_at.is_none_or(|time| now >= time + CONFIRMATION_INTERVAL)
     }
 
     /// Records the fsync of a new file, and the time of a second fsync if the disk was paused for both.
@@ -54,6 +62,7 @@ impl SeekDetector {
             }
         };
         self.balance = (self.balance + step).clamp(-MAX_BALANCE, MAX_BALANCE);
+        self.measured_at = Some(now);
     }
 }
 

@@ -35,6 +35,11 @@ impl DiskIo {
         self.0.queue.lock().slices.detector.is_known_to_seek()
     }
 
+    /// Returns whether the next group must call [`Self::sync_and_measure`].
+    pub(crate) fn needs_measurement(&self) -> bool {
+        self.0.queue.lock().slices.detector.needs_measurement(Instant::now())
+    }
+
     /// Returns whether a commit should wait for the next group instead of interrupting the disk.
     pub(crate) fn is_busy_seeking(&self) -> bool {
         self.0.queue.lock().is_busy_seeking()

@@ -99,12 +99,17 @@ impl UnsyncedWrites {
         self.count_at_first_write.lock().get_or_insert_with(|| self.flushes.get_failure_count());
     }
 
-    pub fn sync_writes(&self, file: &dyn File) -> io::Result<()> {
+    /// `sync` is the operation that makes the writes of `file` durable.
+    pub fn sync_writes(
+        &self,
+        file: &dyn File,
+        sync: fn(&dyn File) -> io::Result<()>,
+    ) -> io::Result<()> {
         let flushes = &*self.flushes;
         let count = self.count_at_first_write.lock().take();
         // The file may have unsynced writes from an earlier opening.
         let expected_count = count.unwrap_or_else(|| flushes.get_failure_count());
-        flushes.run_sync(|| file.sync_data())?;
+        flushes.run_sync(|| sync(file))?;
         let running = RunningSyncs { flushes, end_id: flushes.state.lock().next_id };
         file.wait_for_syncs(&running);
         if flushes.get_failure_count() != expected_count {

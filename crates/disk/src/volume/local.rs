@@ -5,7 +5,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZero;
 use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::{Arc, Once, OnceLock, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
 use barrow_disk_types::reserve::get_reserve;
@@ -32,6 +32,7 @@ const RESERVED_INODE_DIVISOR: u64 = 8;
 /// The kernel shortens a prefetch to the device's largest request, which is rarely less than this.
 const PREFETCH_STEP_BYTES: usize = 256 << 10;
 const EXT4_MAGIC: FsWord = 0xef53;
+const XFS_MAGIC: FsWord = 0x5846_5342;
 /// ext4 packs smaller files by itself.
 const MIN_ALLOCATED_BYTES: u64 = 64 << 10;
 const STAT_BLOCK_SIZE: u64 = 512;
@@ -117,7 +118,7 @@ impl FileSystem for LocalFileSystem {
             .open(path)?;
         let lock = self.root_lock.lock().upgrade();
         let _mount = lock.map(|lock| lock.mount.clone());
-        let file = LocalFile { file, requested_direct_io: Once::new(), _mount };
+        let file = LocalFile { file, has_direct_io: OnceLock::new(), _mount };
         if mode == OpenMode::ReadWrite {
             // After a failed fsync, also by an earlier process, the page cache may hold clean pages
             // that the device lacks. Recovery must see the device.
@@ -216,16 +217,20 @@ fn convert_space(statistics: &StatVfs) -> Space {
 
 struct LocalFile {
     file: fs::File,
-    requested_direct_io: Once,
+    /// Set once `O_DIRECT` has been requested.
+    has_direct_io: OnceLock<bool>,
     _mount: Option<Arc<MountReference>>,
 }
 
 impl LocalFile {
     /// On a file system that refuses `O_DIRECT`, the same transfers go through the page cache.
     fn request_direct_io(&self) {
-        self.requested_direct_io.call_once(|| {
-            let _ = rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT);
-        });
+        self.has_direct_io
+            .get_or_init(|| rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT).is_ok());
+    }
+
+    fn is_on_file_system(&self, magic: FsWord) -> bool {
+        rustix::fs::fstatfs(&self.file).is_ok_and(|statistics| statistics.f_type == magic)
     }
 
     fn is_uncached(&self, offset: u64) -> bool {
@@ -248,8 +253,7 @@ impl LocalFile {
     /// For a write, ext4 rounds the allocation up to a power of two and frees the rest later. That
     /// leaves a gap of 8 MiB behind each shard of a 64 MiB part. It does not round for `fallocate`.
     fn allocate_exactly(&self, offset: u64, length: u64) {
-        let is_ext4 = || rustix::fs::fstatfs(&self.file).is_ok_and(|it| it.f_type == EXT4_MAGIC);
-        if length >= MIN_ALLOCATED_BYTES && is_ext4() {
+        if length >= MIN_ALLOCATED_BYTES && self.is_on_file_system(EXT4_MAGIC) {
             // The write reports any error that matters.
             let _ = rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length);
         }
@@ -348,6 +352,12 @@ impl File for LocalFile {
 
     fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    /// XFS logs the size and extents before a direct write returns, logs the inode again in a rename,
+    /// and recovers its log only in order. ext4 can be mounted without a journal.
+    fn needs_only_flush(&self) -> bool {
+        self.has_direct_io.get() == Some(&true) && self.is_on_file_system(XFS_MAGIC)
     }
 
     fn write_extent_at(&self, chunks: &[&[u8]], mut offset: u64) -> io::Result<()> {

@@ -87,6 +87,18 @@ pub trait File: Send + Sync + 'static {
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 
+    /// Returns whether the file's writes are in the device's cache, and the journal orders its size and
+    /// extents before its rename. A flush of that cache and [`Self::confirm_flush`] then replace
+    /// `sync_data` before a rename.
+    fn needs_only_flush(&self) -> bool {
+        false
+    }
+
+    /// Fails if the device may have dropped the file's writes. The caller has flushed it since the last.
+    fn confirm_flush(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Blocks the job until `syncs` have finished. The simulation's jobs have no thread to block.
     fn wait_for_syncs(&self, syncs: &RunningSyncs) {
         syncs.block_until_finished();

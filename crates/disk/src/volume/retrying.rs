@@ -182,7 +182,16 @@ impl File for RetryingFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        add_path(&self.path, self.errors.record_result(self.unsynced.sync_writes(&*self.file)))
+        let result = self.unsynced.sync_writes(&*self.file, File::sync_data);
+        add_path(&self.path, self.errors.record_result(result))
+    }
+
+    fn needs_only_flush(&self) -> bool {
+        self.file.needs_only_flush()
+    }
+
+    fn confirm_flush(&self) -> io::Result<()> {
+        add_path(&self.path, self.unsynced.sync_writes(&*self.file, File::confirm_flush))
     }
 }
 

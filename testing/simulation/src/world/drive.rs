@@ -56,6 +56,8 @@ pub(super) struct DriveState {
     pub other_root: Option<Inode>,
     /// Increases when the tree is replaced, which invalidates open files.
     pub generation: u64,
+    /// The successful fsyncs of files.
+    pub flush_count: u64,
     pub faults: DriveFaults,
     /// The time of the last change of `faults` before or after which `used_bytes` was not 0.
     last_full_time: Option<Instant>,
@@ -74,6 +76,8 @@ pub(super) struct DriveState {
 pub struct Drive {
     pub(super) random: Random,
     pub(super) sync_time: Duration,
+    /// As on XFS, a flush and a rename make a shard durable without an fsync of its own.
+    pub(super) has_ordered_journal: bool,
     pub(super) state: Arc<Mutex<DriveState>>,
 }
 
@@ -119,6 +123,7 @@ impl Drive {
             root: Inode::new_directory(),
             other_root: None,
             generation: 0,
+            flush_count: 0,
             faults: DriveFaults::default(),
             last_full_time: None,
             synced_paths: BTreeSet::new(),
@@ -126,7 +131,9 @@ impl Drive {
             predecessors: Vec::new(),
             deletion_times: BTreeMap::new(),
         };
-        Self { random, sync_time, state: Arc::new(Mutex::new(state)) }
+        let has_ordered_journal =
+            sync_time > Duration::from_millis(10) && random.generate_bool(0.5);
+        Self { random, sync_time, has_ordered_journal, state: Arc::new(Mutex::new(state)) }
     }
 
     pub fn change_faults(&self, change: impl FnOnce(&mut DriveFaults)) {

@@ -1,8 +1,8 @@
 //! A drive as one process sees it: the file system calls, with the drive's faults.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -189,6 +189,7 @@ impl FileSystem for Mount {
             is_log: path.ends_with(".log"),
             has_released_blocks: AtomicBool::new(false),
             was_synced: AtomicBool::new(false),
+            required_flush_count: AtomicU64::new(0),
             inode,
         }))
     }
@@ -291,6 +292,8 @@ struct OpenFile {
     has_released_blocks: AtomicBool,
     /// Whether this handle was fsynced after its last write. As on a hard disk, that makes its next fsync quick.
     was_synced: AtomicBool,
+    /// The drive's `flush_count` that covers the last direct write, or 0 before the first.
+    required_flush_count: AtomicU64,
     inode: FileInode,
 }
 
@@ -339,6 +342,24 @@ impl File for OpenFile {
         Ok(())
     }
 
+    fn write_extent_at(&self, chunks: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.write_all_at(&chunks.concat(), offset)?;
+        self.required_flush_count.store(self.mount.drive.state.lock().flush_count + 1, Relaxed);
+        Ok(())
+    }
+
+    fn needs_only_flush(&self) -> bool {
+        self.mount.drive.has_ordered_journal && self.required_flush_count.load(Relaxed) > 0
+    }
+
+    /// Without a flush since the last write, the contents stay volatile.
+    fn confirm_flush(&self) -> io::Result<()> {
+        if self.mount.drive.state.lock().flush_count >= self.required_flush_count.load(Relaxed) {
+            self.inode.lock().sync_changes();
+        }
+        Ok(())
+    }
+
     fn get_size(&self) -> io::Result<u64> {
         Ok(self.begin_operation()?.lock().current.size as u64)
     }
@@ -356,6 +377,7 @@ impl File for OpenFile {
         let sync = || {
             let inode = self.begin_operation()?;
             let result = self.mount.inject_sync_error();
+            self.mount.drive.state.lock().flush_count += u64::from(result.is_ok());
             let mut file = inode.lock();
             // As on Linux, a later sync succeeds although the data is gone.
             if result.is_err() && self.mount.drive.random.generate_bool(0.7) {

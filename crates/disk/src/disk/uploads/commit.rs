@@ -65,6 +65,15 @@ impl StagedShard {
 }
 
 impl Directory {
+    /// Returns whether the marker of each of `parts` is durable, or already waits for its commit.
+    pub(super) fn has_all_markers_queued(&self, parts: &[PartInfo]) -> bool {
+        let state = self.state.lock();
+        parts.iter().cloned().map(UploadFile::Marker).all(|marker| {
+            marker.is_listed_in(&state.inventory)
+                || state.pending_commits.iter().any(|commit| commit.file == marker)
+        })
+    }
+
     fn queue_commit(&self, source: Source, file: UploadFile) -> ResultReceiver {
         let (sender, receiver) = oneshot::channel();
         let commits = &mut self.state.lock().pending_commits;

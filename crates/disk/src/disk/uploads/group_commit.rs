@@ -5,6 +5,9 @@
 //! by then. So written files wait until the disk's scheduler ends their group. They are then fsynced
 //! together, and renamed together. Manifests and markers use the same visit to the journal.
 //!
+//! That takes two journal writes, with a revolution between them. Where the journal
+//! [keeps their order](File::needs_only_flush), a flush of the drive's cache replaces the first.
+//!
 //! Transfers pause for that, but only for a limited time, so a stuck fsync does not stop reads.
 //! It does stop later groups, because their fsyncs need its result.
 
@@ -23,8 +26,9 @@ use tokio::time::{Instant, timeout};
 
 use super::commit::CommitRequester;
 use super::directory::Directory;
+use crate::format::LABEL_FILE;
 use crate::io::{Group, MAX_GROUP_BYTES};
-use crate::{Disk, DiskError, DiskResult, File, IoClass};
+use crate::{Disk, DiskError, DiskResult, File, IoClass, OpenMode};
 
 /// Threads that share the fsyncs of a group after the first. On a hard disk each only flushes an empty
 /// cache, but one thread would need more than a revolution for 30 of them.
@@ -58,6 +62,7 @@ struct State {
 
 struct Member {
     file: Box<dyn File>,
+    needs_only_flush: bool,
     /// The bytes of a shard, or 0 for a manifest.
     size: u64,
     sender: oneshot::Sender<DiskResult<CommitRequester>>,
@@ -132,7 +137,9 @@ impl GroupedWrite {
         self.disk.0.uploads.group_commit.state.lock().queued_count -= 1;
         self.has_started = true;
         let (sender, receiver) = oneshot::channel();
-        self.member = Some(Member { file: write()?, size: self.size, sender });
+        let file = write()?;
+        let needs_only_flush = file.needs_only_flush();
+        self.member = Some(Member { file, needs_only_flush, size: self.size, sender });
         Ok(PendingSync(receiver))
     }
 }
@@ -181,10 +188,15 @@ async fn run_groups(disk: Disk) {
 /// The registers come last, because their file is far from the journal.
 async fn commit_group(disk: Disk, group: Group, members: Vec<Member>) {
     let started_at = Instant::now();
-    // The drive still empties its cache, so creating the markers now takes none of its time.
-    commit_waiting_directories(&disk, Vec::new()).await;
+    let needs_only_flush = members.iter().all(|member| member.needs_only_flush)
+        && !members.is_empty()
+        && !disk.0.io.needs_measurement();
+    if !needs_only_flush {
+        // The drive still empties its cache, so creating the markers now takes none of its time.
+        commit_waiting_directories(&disk, Vec::new()).await;
+    }
     if !members.is_empty() {
-        let requests = sync_members(&disk, &group, members, started_at).await;
+        let requests = sync_members(&disk, &group, members, needs_only_flush, started_at).await;
         commit_waiting_directories(&disk, receive_commit_requests(requests).await).await;
     }
     disk.0.io.grant_register_turn().await;
@@ -204,13 +216,17 @@ async fn sync_members(
     disk: &Disk,
     group: &Group,
     members: Vec<Member>,
+    needs_only_flush: bool,
     started_at: Instant,
 ) -> Vec<oneshot::Receiver<Arc<Directory>>> {
     let size: u64 = members.iter().map(|member| member.size).sum();
     let shard_count = members.iter().filter(|member| member.size > 0).count();
     let (files, senders): (Vec<_>, Vec<_>) =
         members.into_iter().map(|member| (member.file, member.sender)).collect();
-    let result = sync_files(disk, files, started_at).await;
+    let result = match needs_only_flush {
+        true => flush_files(disk, files).await,
+        false => sync_files(disk, files, started_at).await,
+    };
     if result.is_ok() && shard_count > 0 {
         disk.0.io.record_sync(group, shard_count);
     }
@@ -249,6 +265,17 @@ async fn receive_commit_requests(
         directories.extend(request.try_recv());
     }
     directories
+}
+
+/// Like [`sync_files`] for files that need only a flush. It does not write the journal.
+async fn flush_files(disk: &Disk, files: Vec<Box<dyn File>>) -> DiskResult<()> {
+    mark_rare_branch!("a flush replaces the fsyncs of a group");
+    disk.run_job(IoClass::Metadata, move |_, file_system| {
+        // The fsync of a file without changes only flushes the drive's cache.
+        file_system.open_file(LABEL_FILE, OpenMode::Read)?.sync_data()?;
+        Ok(files.iter().try_for_each(|file| file.confirm_flush())?)
+    })
+    .await
 }
 
 /// One failure fails all `files`: a device that has failed a flush may have dropped any of their data,

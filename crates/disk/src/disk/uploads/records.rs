@@ -7,6 +7,7 @@ use std::time::Duration;
 use barrow_types::encoding::Versioned;
 use barrow_types::{Manifest, ManifestHash, PartInfo, UploadRef, mark_rare_branch};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use super::commit::Source;
@@ -23,6 +24,13 @@ const WRITER_TIMEOUT: Duration = Duration::from_secs(25);
 impl Disk {
     /// Durably records that `parts` have won, whether or not this disk has their shards.
     pub async fn store_markers(&self, upload: UploadRef, parts: Vec<PartInfo>) -> DiskResult<()> {
+        // Backfill sees the markers that wait for the next group as missing.
+        if self.0.io.is_busy_seeking()
+            && self.0.uploads.get_directory(upload).has_all_markers_queued(&parts)
+        {
+            let commits = parts.into_iter().map(|part| self.commit_marker(upload, part));
+            return try_join_all(commits).await.map(drop);
+        }
         self.store_empty_files(upload, parts.into_iter().map(UploadFile::Marker).collect()).await
     }
 

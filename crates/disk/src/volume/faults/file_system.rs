@@ -191,6 +191,14 @@ impl File for FaultyFile {
         Ok(())
     }
 
+    fn needs_only_flush(&self) -> bool {
+        self.inner.needs_only_flush()
+    }
+
+    fn confirm_flush(&self) -> io::Result<()> {
+        self.inner.confirm_flush()
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let has_changes = !self.is_synced.swap(true, Ordering::Relaxed);
         self.begin_operation(Operation::Sync { has_changes })?.sync_data()

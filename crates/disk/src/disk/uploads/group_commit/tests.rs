@@ -131,7 +131,8 @@ async fn manifest_is_fsynced_with_its_group_and_leaves_no_file_if_that_fails() {
             move || if has_failing_member { Err(io::Error::other("injected")) } else { Ok(()) };
         // Unlike `add_file`, this does not end the group.
         let (sender, _receiver) = oneshot::channel();
-        let member = Member { file: Box::new(FakeFile(sync)), size: 0, sender };
+        let file = Box::new(FakeFile(sync));
+        let member = Member { file, needs_only_flush: false, size: 0, sender };
         fixture.disk.0.uploads.group_commit.state.lock().members.push(member);
         let result = fixture.disk.store_manifest(UPLOAD, manifest.to_bytes()).await;
         assert_eq!(result.is_err(), has_failing_member);
