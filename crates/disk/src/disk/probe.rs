@@ -3,7 +3,7 @@
 //! The kernel answers listings and buffered reads from memory long after a device has died. So one
 //! probe reads a block from the device, and another takes a block along the path of a shard. The
 //! second is skipped while real shards are written without errors, which leaves a busy disk one
-//! small read per interval. It also waits for a break in the reads of a hard disk.
+//! small read per interval. Both run less often on a hard disk whose transfers succeed.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -14,12 +14,14 @@ use tokio::time::Instant;
 
 use crate::files::{create_if_missing, ignore_error, remove_if_present};
 use crate::format::{LABEL_FILE, UPLOADS_DIRECTORY};
-use crate::io::Transfer;
+use crate::io::{MIN_LARGE_READ_BYTES, Transfer};
 use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
-/// A write probe takes a hard disk 60 ms, so one that is busy reading runs it only this often.
-const BUSY_WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// A probe takes a hard disk 25 to 60 ms, so a busy one runs it only this often.
+const BUSY_PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// A disk that has finished no large read for this long is idle, or hangs.
+const READ_GAP: Duration = Duration::from_secs(1);
 /// The device hangs if no probe of one kind has finished this long after one was started.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 /// Probes overlap, so that one straggler is not a hang. This bounds the threads that a hang takes.
@@ -46,6 +48,12 @@ impl Probe {
     fn is_due(&self) -> bool {
         self.started_at.is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
             || (self.error.is_some() && self.running_count == 0)
+    }
+
+    fn has_recent_success(&self) -> bool {
+        self.started_at.is_some_and(|time| time.elapsed() < BUSY_PROBE_INTERVAL)
+            && self.running_count == 0
+            && self.error.is_none()
     }
 
     /// Returns false if too many probes are running. The timeout then applies to those.
@@ -83,6 +91,8 @@ struct State {
     write: Probe,
     /// Whether a shard was written since the last write probe was due.
     has_written_shard: bool,
+    /// When a large read of a shard last succeeded.
+    large_read_at: Option<Instant>,
     /// Whether any job failed since the last write probe was due.
     has_failed_job: bool,
     next_directory_index: usize,
@@ -96,6 +106,9 @@ impl Probes {
         match (transfer, result) {
             (Transfer::Write(_) | Transfer::GroupedWrite(_), Ok(_)) => {
                 self.0.lock().has_written_shard = true
+            }
+            (Transfer::Read(MIN_LARGE_READ_BYTES..), Ok(_)) => {
+                self.0.lock().large_read_at = Some(Instant::now())
             }
             (_, Err(DiskError::Io(_) | DiskError::Full)) => self.0.lock().has_failed_job = true,
             _ => {}
@@ -122,7 +135,11 @@ impl Disk {
     /// Starts the probes that are due. Call it about once a second.
     pub fn start_probes(&self) {
         let mut state = self.0.probes.0.lock();
-        if state.read.is_due() && state.read.try_start() {
+        let is_reading = state.large_read_at.is_some_and(|time| time.elapsed() < READ_GAP)
+            && !state.has_failed_job
+            && self.0.io.is_known_to_seek();
+        let defers_read = is_reading && state.read.has_recent_success();
+        if state.read.is_due() && !defers_read && state.read.try_start() {
             self.spawn_probe(|state| &mut state.read, |_, file_system| probe_reads(file_system));
         }
         if !state.write.is_due() {
@@ -133,10 +150,7 @@ impl Disk {
             (state.write.started_at, state.write.pending_since) = (Some(Instant::now()), None);
             return;
         }
-        let is_recent = |time: Instant| time.elapsed() < BUSY_WRITE_PROBE_INTERVAL;
-        let has_recent_result =
-            state.write.started_at.is_some_and(is_recent) && state.write.running_count == 0;
-        if !is_suspect && has_recent_result && self.0.io.has_seeking_transfers() {
+        if !is_suspect && state.write.has_recent_success() && self.0.io.has_seeking_transfers() {
             return;
         }
         let count = if is_suspect { usize::MAX } else { DIRECTORIES_PER_PROBE };

@@ -57,7 +57,8 @@ impl Pacer {
         self.cache_empty_at = now;
     }
 
-    fn compute_transfer_time(&self, byte_count: u64) -> Duration {
+    /// Returns zero while the rate is unknown.
+    pub fn compute_transfer_time(&self, byte_count: u64) -> Duration {
         let rate = self.rates.iter().copied().reduce(f64::max);
         rate.map_or(Duration::ZERO, |rate| {
             Duration::from_secs_f64(byte_count as f64 / (rate * RATE_GAIN))

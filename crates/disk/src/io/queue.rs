@@ -303,6 +303,9 @@ impl<J> Queue<J> {
     /// The kernel cuts a large read into dozens of commands. An idle drive runs them in order, with one
     /// seek. A busy one resumes at whichever is nearest, and needs about four. So it runs alone,
     /// until it [allows the next one](Self::allow_next_read).
+    ///
+    /// Writes that start together reach the drive out of order, and XFS moves one that finds the
+    /// allocator locked to a distant part of the disk. So a write runs alone for half of its time.
     fn get_start_time(&mut self, transfer: Transfer, now: Instant) -> Instant {
         if !self.slices.detector.may_seek() {
             if transfer == Transfer::None {
@@ -312,10 +315,17 @@ impl<J> Queue<J> {
             return self.get_direction(transfer).get_start_time(&running, now);
         }
         let may_overlap = transfer.is_large_read() && self.list_running_transfers().count() == 1;
+        let get_exclusive_time = |job: &RunningJob| {
+            if !(transfer.is_large_read() || job.transfer.is_large_read()) {
+                self.slices.pacer.compute_transfer_time(job.transfer.get_written_size() / 2)
+            } else if may_overlap && job.allows_next_read {
+                Duration::ZERO
+            } else {
+                EXCLUSIVE_READ_TIMEOUT
+            }
+        };
         self.list_running_transfers()
-            .filter(|job| transfer.is_large_read() || job.transfer.is_large_read())
-            .filter(|job| !(may_overlap && job.allows_next_read))
-            .map(|job| job.started_at + EXCLUSIVE_READ_TIMEOUT)
+            .map(|job| job.started_at + get_exclusive_time(job))
             .fold(self.slices.get_start_time(transfer, now), Instant::max)
     }
 
