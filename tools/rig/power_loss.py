@@ -42,6 +42,8 @@ PART_SIZE = 5 * MIB
 # In the register, fsynced by its own write, and fsynced in a group.
 PUT_SIZES = (1000, 100_000, 2 * MIB)
 MAX_PARTS_BEFORE_CUT = 12
+# A disk commits a group with one journal write only after several groups, and without a manifest.
+LONG_MASTER_PART_COUNTS = (30, 90)
 MAX_CUT_DELAY_S = 0.3
 REQUEST_ERRORS = (BotoCoreError, ClientError)
 
@@ -74,8 +76,8 @@ def compute_md5(body: bytes) -> str:
 class Load:
     """The requests between two cuts, and what was acknowledged of them."""
 
-    def __init__(self, client: Any, seed: str) -> None:
-        self.client, self.seed = client, seed
+    def __init__(self, client: Any, seed: str, has_long_masters: bool) -> None:
+        self.client, self.seed, self.has_long_masters = client, seed, has_long_masters
         self.uploads: dict[str, Upload] = {}
         # The MD5 of each acknowledged object, by key.
         self.objects: dict[str, str] = {}
@@ -109,7 +111,10 @@ class Load:
             with contextlib.suppress(*REQUEST_ERRORS):
                 upload_id = self.client.create_multipart_upload(Bucket=BUCKET, Key=key)["UploadId"]
                 upload = self.uploads[key] = Upload(key, upload_id)
-                numbers = range(1, generator.randint(1, 2 * PARTS_IN_FLIGHT) + 1)
+                part_count = generator.randint(1, 2 * PARTS_IN_FLIGHT)
+                if self.has_long_masters:
+                    part_count = LONG_MASTER_PART_COUNTS[1]
+                numbers = range(1, part_count + 1)
                 with concurrent.futures.ThreadPoolExecutor(PARTS_IN_FLIGHT) as executor:
                     list(executor.map(self.upload_part, [upload] * len(numbers), numbers))
                 self.objects[key] = upload.complete_upload(self.client)
@@ -120,9 +125,12 @@ def cut_power_under_load(
 ) -> None:
     generator = random.Random(load.seed)
     part_count = generator.randint(1, MAX_PARTS_BEFORE_CUT)
+    put_sizes = () if load.has_long_masters else PUT_SIZES
+    if load.has_long_masters:
+        part_count = generator.randint(*LONG_MASTER_PART_COUNTS)
     disk_set.set_all_faults(faults)
     with concurrent.futures.ThreadPoolExecutor(len(PUT_SIZES) + UPLOAD_COUNT) as executor:
-        futures = [executor.submit(load.put_objects, size) for size in PUT_SIZES]
+        futures = [executor.submit(load.put_objects, size) for size in put_sizes]
         futures += [executor.submit(load.upload_masters, index) for index in range(UPLOAD_COUNT)]
         try:
             wait_until(lambda: load.part_count >= part_count, f"{part_count} parts", [])
@@ -192,7 +200,9 @@ def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: R
             if report["cuts"] == options.cuts:
                 return check_objects(client, [], all_objects)
             seed = f"{options.seed}-{report['cuts']}"
-            load = Load(create_client(cluster, node_index, attempt_count=1), seed)
+            load = Load(
+                create_client(cluster, node_index, attempt_count=1), seed, options.long_masters
+            )
             cut_power_under_load(
                 load, cluster, disk_set, {"ignore_flushes": options.ignore_flushes}
             )
@@ -211,6 +221,7 @@ def main() -> int:
     add_option("--cuts", type=int, default=100)
     add_option("--seed", type=int, default=1)
     add_option("--ignore-flushes", action="store_true", help="disks ignore FLUSH, so the run fails")
+    add_option("--long-masters", action="store_true", help="only parts, and no Complete")
     options = parse_options(parser)
     options.server_binary = find_server_binary("barrow")
 

@@ -10,12 +10,12 @@ use tokio::time::Instant;
 
 use super::rate::{RateEstimator, Sample};
 
-/// The work that waits in the device beyond its latency. It covers a late thread.
+/// The work that waits in the device beyond its latency. It covers a late thread. A transfer that is
+/// late by this much leaves the window, because it may be a straggler.
 const MARGIN: Duration = Duration::from_millis(60);
-/// How often a saturated device measures its latency again.
-const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
-/// A transfer leaves the window when it has taken this many times longer than expected.
-const OVERDUE_FACTOR: u32 = 2;
+/// A saturated device measures its latency again after this many times that latency.
+const DRAIN_INTERVAL_FACTOR: u32 = 100;
+const MIN_DRAIN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A running transfer.
 #[derive(Clone, Copy)]
@@ -48,7 +48,8 @@ impl Direction {
 
     /// Returns `now` if a transfer may join `running`, and otherwise when to ask again.
     pub fn get_start_time(&self, running: &[Entry], now: Instant) -> Instant {
-        let is_full = now >= self.drained_at + DRAIN_INTERVAL
+        let drain_interval = MIN_DRAIN_INTERVAL.max(self.latency * DRAIN_INTERVAL_FACTOR);
+        let is_full = now >= self.drained_at + drain_interval
             || sum_pending_time(running, now) >= self.latency + MARGIN;
         let overdue_at = list_pending(running, now).map(|entry| entry.overdue_at).min();
         overdue_at.filter(|_| is_full).unwrap_or(now)
@@ -59,12 +60,12 @@ impl Direction {
         let rate = self.rate.get_rate(now).map(|rate| rate.bytes_per_second.max(1));
         let seconds = rate.map_or(0.0, |rate| size as f64 / rate as f64);
         let transfer_time = Duration::from_secs_f64(seconds);
-        let is_first = list_pending(running, now).next().is_none();
+        let is_first = running.is_empty();
         if is_first {
             self.drained_at = now;
         }
-        let expected_time = self.latency + sum_pending_time(running, now) + transfer_time;
-        let overdue_at = now + MARGIN + OVERDUE_FACTOR * expected_time;
+        let overdue_at =
+            now + sum_pending_time(running, now) + self.latency.max(transfer_time) + MARGIN;
         Entry { transfer_time, overdue_at, is_first }
     }
 

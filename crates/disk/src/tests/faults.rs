@@ -167,6 +167,22 @@ async fn failed_fsync_fails_the_shards_that_were_written_before_it_and_no_later_
 }
 
 #[tokio::test]
+async fn flush_is_not_confirmed_for_a_write_that_precedes_a_failed_fsync() {
+    let fixture = Fixture::new().await;
+    fixture.interceptor.fails_directory_syncs.store(true, SeqCst);
+    let job = fixture.io.run_job(IoClass::Metadata, |file_system| {
+        let write_file = |path| {
+            let file = file_system.open_file(path, OpenMode::Create)?;
+            file.write_all_at(b"shard", 0).map(|()| file)
+        };
+        let earlier = write_file("tmp/earlier")?;
+        assert!(file_system.sync_directory("tmp").is_err());
+        Ok([earlier, write_file("tmp/later")?].map(|file| file.confirm_flush().is_ok()))
+    });
+    assert_eq!(job.await, Ok([false, true]));
+}
+
+#[tokio::test]
 async fn unreadable_progress_records_are_absent_and_lost_damage_clears_the_checked_flag() {
     let mut fixture = Fixture::new().await;
     for name in ["scrub", "activity", "damage", "findings"] {

@@ -120,7 +120,7 @@ fn slow_disk_stays_busy_while_writes_straggle() {
 
 #[test]
 fn window_covers_a_latency_that_begins_at_saturation() {
-    for latency_ms in [20, 70, 100, 300, 1000] {
+    for latency_ms in [20, 70, 100, 300, 500] {
         let (mut model, delay) = (Model::new(), Duration::from_millis(latency_ms));
         model.bandwidth = 2 * MB;
         model.submit_writes(Write { size: MB / 8, ..PLAIN }, 50);

@@ -9,20 +9,26 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::*;
-use crate::Faults;
 use crate::disk::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
 use crate::io::{Request, Transfer};
 use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
+use crate::{DiskIo, Faults};
 
 /// A part of this size has shards that are fsynced in groups.
 const PART_SIZE: u64 = 1 << 20;
 
-/// A file whose fsync calls a function.
-struct FakeFile<F>(F);
+/// A file whose fsync calls a function. It needs only a flush if it has the result of that.
+struct FakeFile<F>(F, Option<DiskResult<()>>);
 
 impl<F: Fn() -> io::Result<()> + Send + Sync + 'static> File for FakeFile<F> {
     fn sync_data(&self) -> io::Result<()> {
         self.0()
+    }
+    fn needs_only_flush(&self) -> bool {
+        self.1.is_some()
+    }
+    fn confirm_flush(&self) -> io::Result<()> {
+        self.1.clone().expect("the file needs an fsync").map_err(io::Error::other)
     }
     fn read_exact_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
         unreachable!("a group only fsyncs")
@@ -40,7 +46,7 @@ impl<F: Fn() -> io::Result<()> + Send + Sync + 'static> File for FakeFile<F> {
 
 /// Files that are added without an `await` between them form one group.
 fn add_file(disk: &Disk, sync: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> PendingSync {
-    GroupedWrite::new(disk, 1).run_write(|| Ok(Box::new(FakeFile(sync)))).unwrap()
+    GroupedWrite::new(disk, 1).run_write(|| Ok(Box::new(FakeFile(sync, None)))).unwrap()
 }
 
 #[tokio::test]
@@ -72,7 +78,7 @@ async fn disk_uses_groups_only_while_it_seeks() {
         writer.stage(part.clone()).await.unwrap().requester.is_some()
     };
     wait_until(|| {
-        io.sync_and_measure(&FakeFile(|| Ok(())), None).unwrap();
+        io.sync_and_measure(&FakeFile(|| Ok(()), None), None).unwrap();
         !io.may_seek()
     })
     .await;
@@ -104,20 +110,79 @@ async fn marker_waits_for_an_open_group_which_a_failed_write_also_ends() {
     wait_until(|| !disk.0.io.is_busy_seeking()).await;
 }
 
-/// Makes the disk count as a hard disk, and opens a group that stays open until a file is added.
-async fn open_group_on_hard_disk(disk: &Disk) {
+/// Measures the fsyncs of a hard disk until `is_done`.
+async fn measure_hard_disk(disk: &Disk, is_done: fn(&DiskIo) -> bool) {
     wait_until(|| {
         let first_sync = Once::new();
-        let file = FakeFile(move || {
+        let sync = move || {
             first_sync.call_once(|| std::thread::sleep(Duration::from_millis(50)));
             Ok(())
-        });
-        disk.0.io.sync_and_measure(&file, Some(Instant::now())).unwrap();
-        disk.0.io.is_known_to_seek()
+        };
+        disk.0.io.sync_and_measure(&FakeFile(sync, None), Some(Instant::now())).unwrap();
+        is_done(&disk.0.io)
     })
     .await;
+}
+
+/// Makes the disk count as a hard disk, and opens a group that stays open until a file is added.
+async fn open_group_on_hard_disk(disk: &Disk) {
+    measure_hard_disk(disk, DiskIo::is_known_to_seek).await;
     let request = Request::new(IoClass::Client, Transfer::GroupedWrite(1));
     disk.run_request(request, |_, _| Ok(())).await.unwrap();
+}
+
+/// Commits a group of files with these results of a flush. Returns its result, and whether it fsynced.
+async fn sync_group(disk: &Disk, flush_results: &[Option<DiskResult<()>>]) -> (bool, bool) {
+    let has_synced = Arc::new(AtomicBool::new(false));
+    let add_file = |flush_result: &Option<DiskResult<()>>| {
+        let has_synced = has_synced.clone();
+        let sync = move || {
+            has_synced.store(true, SeqCst);
+            Ok(())
+        };
+        let file = Box::new(FakeFile(sync, flush_result.clone()));
+        GroupedWrite::new(disk, 1).run_write(|| Ok(file)).unwrap().wait_until_synced()
+    };
+    let results = join_all(flush_results.iter().map(add_file)).await;
+    let is_success = results[0].is_ok();
+    assert!(results.iter().all(|result| result.is_ok() == is_success));
+    (is_success, has_synced.load(SeqCst))
+}
+
+#[tokio::test]
+async fn flush_replaces_the_fsyncs_of_a_measured_hard_disk_only_if_all_files_allow_it() {
+    let fixture = Fixture::new().await;
+    let (disk, intact, lost) = (&fixture.disk, || Some(Ok(())), Some(Err(DiskError::Full)));
+    assert_eq!(sync_group(disk, &[intact(), intact()]).await, (true, true));
+    measure_hard_disk(disk, |io| !io.needs_measurement()).await;
+    assert_eq!(sync_group(disk, &[intact(), intact()]).await, (true, false));
+    assert_eq!(sync_group(disk, &[intact(), lost]).await, (false, false));
+    fixture.set_faults(Faults { error_rate: Some(1.0), ..Faults::default() });
+    assert_eq!(sync_group(disk, &[intact()]).await, (false, false));
+    fixture.set_faults(Faults { error_rate: Some(0.0), ..Faults::default() });
+    assert_eq!(sync_group(disk, &[intact(), None]).await, (true, true));
+}
+
+#[tokio::test]
+async fn copies_of_queued_markers_wait_for_the_group_and_others_do_not() {
+    let fixture = Fixture::new().await;
+    let (disk, parts) = (&fixture.disk, [1, 2, 3].map(|number| encode_part(number, 0, 800).0));
+    disk.store_markers(UPLOAD, parts[..1].to_vec()).await.unwrap();
+    let _directory = disk.0.uploads.get_directory(UPLOAD);
+    disk.get_inventory(UPLOAD).await.unwrap();
+    open_group_on_hard_disk(disk).await;
+    let take_directory_count =
+        || std::mem::take(&mut disk.0.uploads.group_commit.state.lock().directories).len();
+    let mut marker = Box::pin(disk.commit_marker(UPLOAD, parts[1].clone()));
+    assert!((&mut marker).now_or_never().is_none());
+    take_directory_count();
+
+    assert!(disk.store_markers(UPLOAD, parts[1..].to_vec()).now_or_never().is_none());
+    assert_eq!(take_directory_count(), 0);
+    let mut copy = Box::pin(disk.store_markers(UPLOAD, parts[..2].to_vec()));
+    assert!((&mut copy).now_or_never().is_none());
+    assert_eq!(disk.0.uploads.group_commit.state.lock().directories.len(), 1);
+    assert_eq!(tokio::join!(marker, copy), (Ok(()), Ok(())));
 }
 
 #[tokio::test]
@@ -131,7 +196,7 @@ async fn manifest_is_fsynced_with_its_group_and_leaves_no_file_if_that_fails() {
             move || if has_failing_member { Err(io::Error::other("injected")) } else { Ok(()) };
         // Unlike `add_file`, this does not end the group.
         let (sender, _receiver) = oneshot::channel();
-        let file = Box::new(FakeFile(sync));
+        let file = Box::new(FakeFile(sync, None));
         let member = Member { file, needs_only_flush: false, size: 0, sender };
         fixture.disk.0.uploads.group_commit.state.lock().members.push(member);
         let result = fixture.disk.store_manifest(UPLOAD, manifest.to_bytes()).await;
