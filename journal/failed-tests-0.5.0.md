@@ -13,4 +13,4 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `renewal_fails_no_request_and_reaches_clients_and_peers` | **Not confirmed.** One PutObject with a single attempt got "8 usable disks" at a load average of 240, and 18 runs on two busy cores passed. By reading, a gateway skips the disks of a node that answers late, and without a backlog it retains no shards. If another node then restarts in mid-body, that attempt has 8 streams | None. A stock client repeats the request |
 | `retry_is_stored_although_every_disk_fails_in_turn_during_its_body` | The change that let a retry with 10 healthy disks displace hints also stopped retaining the shards of all other retries | Product: every retry retains them again. The test is unchanged |
 | `small_disk_that_is_full_gives_its_member_to_a_larger_spare` | A defect, in 8 of 28 runs: once the write probe of the full disk had failed, the disk reported an error, and automatic drains start only from disks without one. The test passed if the drain began first | Product: a disk that lacks only space can be drained. The test is unchanged |
-| `slow_copy_and_completion_publish_nothing_after_the_revocation` | **Open.** In one full run, `revoke-key` refused with "8 usable disks", and 30 runs alone passed. By reading, the 3 disks that have returned get their hints of 8 MiB together at 400 kB/s, and a larger metadata write then waits 10 s behind the I/O window of 4 MiB. That window also slows Complete on hot keys | None. The window should follow the disk's rate |
+| `slow_copy_and_completion_publish_nothing_after_the_revocation` | In one full run, `revoke-key` refused with "8 usable disks". A disk had ended its catch-up after the copy began, and the next write of every register log was padded to 32 KiB and waited 10 s behind the copy's reads | Product: [the log is padded only when it grows, and the window is a time](io-window.md). The test is unchanged |
