@@ -1,6 +1,5 @@
 """The dashboard and `barrow admin status` name each problem, with its cause and next step."""
 
-import json
 import os
 import shutil
 import signal
@@ -108,9 +107,9 @@ def test_set_whose_disks_are_opening_is_not_reported_as_lost():
         problems = []
 
         def record_problems_until_healthy():
-            output = page.run_barrow("admin", "status", "--json")
-            status = json.loads(output or '{"health": "unknown", "nodes": [], "problems": []}')
-            if not any(node["error"] for node in status["nodes"]):
+            status = page.fetch_status()
+            # The report has only its health until a node listens.
+            if "nodes" in status and not any(node["error"] for node in status["nodes"]):
                 problems.extend(status["problems"])
             return status["health"] == "healthy"
 

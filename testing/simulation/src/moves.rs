@@ -10,19 +10,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use barrow_maintenance::DrainSelection;
-use barrow_protocol::reports::{Health, SpareState};
+use barrow_protocol::reports::SpareState;
 use barrow_types::{MoveCause, SET_SIZE};
 use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::checks::convergence::{check_convergence, list_stored_objects, wait_until_readable};
-use crate::checks::open_uploads::abort_repaired_uploads;
 use crate::checks::survivors::check_eight_survivors;
 use crate::client::send_request;
 use crate::faults::inject_transient_faults;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
 use crate::operations::status::get_status;
+use crate::operations::upload::old_formats::abort_interrupted_uploads;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
 use crate::world::{Drive, Snapshot, World};
@@ -52,6 +52,7 @@ pub async fn check_moves(workload: &Workload<'_>) -> Result<()> {
     world.has_unreliable_clients.set(false);
     tracing::info!("the faults have ended");
 
+    abort_interrupted_uploads(workload).await?;
     wait_until_settled(workload).await?;
     // The check of convergence would accept the loss of an object with several moved holders.
     let objects = wait_for_answer("the objects are listed", async || {
@@ -189,13 +190,6 @@ async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
             spare.state == SpareState::Erasing
                 || (spare.state == SpareState::Vacated && is_reusable(&spare.id))
         });
-        if is_erasing && status.health == Health::AtRisk {
-            // An unacknowledged part of an earlier release can pass for a lost one, and keeps its
-            // set's vacated disks until the operator aborts its upload.
-            for bucket in workload.list_buckets() {
-                _ = abort_repaired_uploads(workload, bucket).await?;
-            }
-        }
         // Status does not show a drive that has only just died.
         let has_dead_member = world.sets.iter().flat_map(|set| &set.drives).any(Drive::is_dead);
         let is_settled = moves.takeovers.is_empty()

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use barrow_linearizability::{Effect, KeyState, Tick};
 use barrow_protocol::StoreError;
-use barrow_types::{Md5Digest, ObjectKey};
+use barrow_types::{Md5Digest, ObjectKey, UploadId};
 use tokio::time::sleep;
 
 use crate::client::{Payload, Reply, is_retryable};
@@ -30,6 +30,8 @@ pub struct Workload<'a> {
     /// The access keys whose revocation has been acknowledged.
     pub revoked_keys: RefCell<Vec<String>>,
     pub created_keys: RefCell<Vec<CreatedKey>>,
+    /// The uploads that may have an unacknowledged part in the format of an earlier release.
+    pub interrupted_old_uploads: RefCell<BTreeSet<(ObjectKey, UploadId)>>,
     /// If it is not 0, all further bodies have this size.
     pub fixed_payload_size: Cell<usize>,
     last_tick: Cell<Tick>,
@@ -73,6 +75,7 @@ impl<'a> Workload<'a> {
             contents: Contents::default(),
             copied_md5s: RefCell::default(),
             revoked_keys: RefCell::default(),
+            interrupted_old_uploads: RefCell::default(),
             created_keys: RefCell::default(),
             fixed_payload_size: Cell::default(),
             last_tick: Cell::default(),

@@ -246,6 +246,16 @@ fn damage_shards(random: &mut Rng, shards: &[(usize, PathBuf)]) -> Result<()> {
 
 #[tokio::test]
 async fn any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object() -> Result<()> {
+    salvage_randomly_damaged_disks(true).await
+}
+
+#[tokio::test]
+async fn damage_to_databases_that_the_reset_has_read_loses_no_object() -> Result<()> {
+    salvage_randomly_damaged_disks(false).await
+}
+
+/// Without `restarts_nodes`, the nodes may still have the databases open that the reset has read.
+async fn salvage_randomly_damaged_disks(restarts_nodes: bool) -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     let random = &mut Rng::with_seed(1);
     let sizes = Vec::from_iter((0..30).map(|index| (STRIPE_COUNT * STRIPE_SIZE - index) as u64));
@@ -276,9 +286,10 @@ async fn any_damage_that_leaves_eight_blocks_of_each_stripe_loses_no_object() ->
     flip_bit(&old_disks[4].path.join("label"), 3)?;
     make_file_unreadable(&old_disks[5].path.join("label"))?;
     fs::remove_file(old_disks[6].path.join("label"))?;
-    // The nodes may still have the databases open that the reset has read.
-    cluster.kill_nodes(0..12).await?;
-    cluster.start_nodes(0..12).await?;
+    if restarts_nodes {
+        cluster.kill_nodes(0..12).await?;
+        cluster.start_nodes(0..12).await?;
+    }
     wait_for_status(cluster, "all disks serve", |status| {
         status["sets"][0]["live_disk_count"] == 12
     })

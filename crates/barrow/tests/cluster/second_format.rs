@@ -4,12 +4,14 @@ use std::fs;
 
 use anyhow::Result;
 use barrow_client::Content;
+use barrow_config::EXPORT_BUCKET;
 use barrow_testkit::{Cluster, wait_until};
 use futures::future::try_join_all;
 use serde_json::Value;
 
 use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks};
+use crate::salvage_export::read_index;
 use crate::state_file::replace_machines;
 use crate::{BUCKET, KIB, start_cluster};
 
@@ -84,5 +86,11 @@ async fn salvage_exports_the_disks_from_before_concurrent_formats() -> Result<()
     try_join_all((0..4).map(|_| format_cluster(cluster))).await?;
     cluster.wait_until_healthy().await?;
     client.create_bucket(BUCKET).await?;
-    check_salvage(cluster, old_disks, "--export --yes", (0, "Versions exported: 2.")).await
+    check_salvage(cluster, old_disks, "--export --yes", (0, "Versions exported: 2.")).await?;
+    let index = read_index(client).await?;
+    assert_eq!(index.len(), 2);
+    for entry in index {
+        client.verify_object(EXPORT_BUCKET, &entry.object, content).await?;
+    }
+    Ok(())
 }

@@ -53,8 +53,14 @@ async fn make_open_upload_unreadable(workload: &Workload<'_>) -> Result<()> {
 fn choose_survivors(world: &World, set: &DriveSet) -> BTreeSet<DiskId> {
     let nodes = Vec::from_iter(BTreeSet::from(set.disks.map(|disk| disk.node)));
     let indexes = world.random.choose_indexes(nodes.len() * READ_QUORUM / SET_SIZE, nodes.len());
+    let is_chosen = |disk: &DiskId| indexes.iter().any(|&index| nodes[index] == disk.node);
+    assert!(
+        world.has_spares()
+            || set.disks.iter().filter(|disk| is_chosen(disk)).count() == READ_QUORUM,
+        "the set is spread unevenly over its nodes, although no member can have moved"
+    );
     let mut disks = *set.disks;
-    disks.sort_by_key(|disk| !indexes.iter().any(|&index| nodes[index] == disk.node));
+    disks.sort_by_key(|disk| !is_chosen(disk));
     disks.into_iter().take(READ_QUORUM).collect()
 }
 

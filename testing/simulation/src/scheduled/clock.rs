@@ -102,6 +102,8 @@ fn only_a_restart_of_all_members_makes_the_time_uncertain() -> Result<()> {
             let bounds = restart_and_read_bounds(node).await?;
             let uncertainty = bounds.latest.duration_since(bounds.earliest);
             assert!(uncertainty < Duration::from_secs(1), "{bounds:?}");
+            assert!((bounds.earliest..=bounds.latest).contains(&bounds.wall_time), "{bounds:?}");
+            assert!(world.get_timestamp().0.abs_diff(bounds.wall_time.0) < 1000, "{bounds:?}");
         }
         let bounds = restart_and_read_bounds(&world.nodes).await?;
         assert!(bounds.wall_time.count_seconds_since(bounds.earliest) >= 20, "{bounds:?}");

@@ -119,6 +119,11 @@ fn node_that_only_the_mover_cannot_reach_keeps_its_member() -> Result<()> {
 /// The part would count as lost once two of its 9 disks had been replaced by blank ones.
 #[test]
 fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
+    [true, false].into_iter().try_for_each(fail_disks_that_an_upload_needs)
+}
+
+/// With `fails_before_restart`, the mover finds the disks dead at its start. Otherwise it sees them die.
+fn fail_disks_that_an_upload_needs(fails_before_restart: bool) -> Result<()> {
     run_test(4, ONE_SET, async |workload| {
         let (world, key) = (workload.world, &workload.keys[0]);
         world.enable_spares(SPARE_DELAY);
@@ -131,9 +136,14 @@ fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
             let drives = world.sets[0].drives[7..9].iter();
             drives.for_each(|drive| drive.change_faults(|faults| faults.is_dead = is_dead));
         };
-        set_failure(true);
-        // This also discards the shards that the gateway has kept for the last 3 members.
-        world.nodes.iter().for_each(|&node| world.restart_node(node));
+        set_failure(fails_before_restart);
+        // This discards the shards that the gateways have kept for the last 3 members.
+        (0..9).for_each(|member| world.restart_node(world.sets[0].get_node(member)));
+        if !fails_before_restart {
+            sleep(SPARE_DELAY / 2).await;
+            set_failure(true);
+        }
+        (9..12).for_each(|member| world.start_node(world.sets[0].get_node(member)));
         sleep(OUTAGE_DURATION).await;
         ensure!(list_parts(workload, key, id).await.result.is_err(), "the parts need no dead disk");
         ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());

@@ -7,7 +7,7 @@ use barrow_types::version::{NEWEST_VERSION, OLDEST_VERSION};
 use barrow_types::{NodeId, SetId};
 use tokio::time::{sleep, timeout};
 
-use super::{ONE_SET, drop_calls, run_test, run_test_with_parameters};
+use super::{ONE_SET, drop_calls, run_test_with_parameters};
 use crate::lost_sets::operator::create_reset_request;
 use crate::operations::membership::{check_membership, upgrade_nodes};
 use crate::wait::wait_until;
@@ -83,19 +83,27 @@ fn refused_reset_does_not_end_the_upgrade() -> Result<()> {
 
 #[test]
 fn node_with_only_a_blank_disk_learns_the_version_once_its_peers_return() -> Result<()> {
-    run_test(1, ONE_SET, async |workload| {
+    check_version_of_blank_node(NEWEST_VERSION)?;
+    check_version_of_blank_node(OLDEST_VERSION)
+}
+
+/// The node has the newest program, and its peers have one of `peer_version`.
+fn check_version_of_blank_node(peer_version: u16) -> Result<()> {
+    let adjust = |it: &mut Parameters| it.has_old_programs = peer_version == OLDEST_VERSION;
+    run_test_with_parameters(1, ONE_SET, adjust, async |workload| {
         let (world, node) = (workload.world, workload.world.sets[0].get_node(0));
         let get_version = || world.get_endpoint(node).node.cluster.versions.get_write_version();
         sleep(Duration::from_secs(10)).await;
         let peers = Vec::from_iter(world.nodes.iter().copied().filter(|&it| it != node));
         peers.iter().for_each(|&peer| world.kill_node(peer));
         world.sets[0].drives[0].lose_state(Snapshot::new_empty());
+        world.old_programs.borrow_mut().remove(&node);
         world.restart_node(node);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(get_version(), OLDEST_VERSION);
         peers.iter().for_each(|&peer| world.start_node(peer));
         sleep(Duration::from_secs(10)).await;
-        assert_eq!(get_version(), NEWEST_VERSION);
+        assert_eq!(get_version(), peer_version);
         Ok(())
     })
 }

@@ -18,6 +18,10 @@ impl World {
         self.list_installed_nodes().iter().for_each(|&node| self.restart_node(node));
     }
 
+    pub fn has_spares(&self) -> bool {
+        self.spare_delay.get().is_some()
+    }
+
     /// Ends the process of `node` for good.
     pub fn destroy_node(&self, node: NodeId) {
         self.dead_nodes.borrow_mut().insert(node);

@@ -29,6 +29,8 @@ fn equal_id_is_a_new_call_only_if_a_forking_sdk_has_signed_its_number_again() {
         ((2, 5), (1, 5), true, true),
         ((2, 5), (1, 6), true, true),
         ((0, 5), (0, 9), true, true),
+        ((1, 5), (2, 4), true, true),
+        ((0, 5), (1, 5), true, true),
         ((1, 5), (1, 6), false, true),
         ((1, 5), (1, 4), false, true),
         ((1, 5), (2, expired_second), false, false),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use barrow_erasure::{PartEncoder, PartIdentity, PartLayout, ShardSegment};
+use barrow_protocol::StoreError;
 use barrow_protocol::messages::{
     Command, CommitReceipts, Progress, ShardReply, ShardTarget, WriteShard,
 };
@@ -22,6 +23,7 @@ use tokio::time::timeout;
 use super::{Upload, abort_upload};
 use crate::client::Payload;
 use crate::model::Key;
+use crate::wait::wait_until;
 use crate::workload::Workload;
 
 /// The version counter of a first attempt whose committed shards are its votes. It has no markers.
@@ -67,6 +69,22 @@ pub async fn upload_old_master(
     }
 }
 
+/// Repeats the aborts that faults have prevented. Without markers, an unacknowledged part cannot be
+/// told from one that has lost shards, so it keeps its set's failed and vacated disks.
+pub async fn abort_interrupted_uploads(workload: &Workload<'_>) -> Result<()> {
+    for (name, id) in workload.interrupted_old_uploads.take() {
+        let key = workload.find_key(&name)?;
+        wait_until("an upload with an interrupted part is aborted", async || {
+            Ok(match abort_upload(workload, key, id).await.result {
+                Ok(()) | Err(StoreError::NoSuchUpload | StoreError::NoSuchBucket) => Ok(()),
+                Err(error) => Err(error.into()),
+            })
+        })
+        .await?;
+    }
+    Ok(())
+}
+
 impl<'a> Upload<'a> {
     /// Returns an upload and its parts, if all were acknowledged. Otherwise it aborts the upload.
     async fn create_with_old_parts(
@@ -76,6 +94,8 @@ impl<'a> Upload<'a> {
     ) -> Result<Option<(Self, Vec<Payload>)>> {
         let Some(upload) = Self::create(workload, key).await? else { return Ok(None) };
         let parts = upload.generate_parts();
+        let entry = (key.name.clone(), upload.id);
+        workload.interrupted_old_uploads.borrow_mut().insert(entry.clone());
         let writes =
             (1..).zip(&parts).map(|(number, part)| upload.store_old_part(number, part, release));
         if join_all(writes).await.contains(&false) {
@@ -84,6 +104,7 @@ impl<'a> Upload<'a> {
             abort_upload(workload, key, upload.id).await;
             return Ok(None);
         }
+        workload.interrupted_old_uploads.borrow_mut().remove(&entry);
         Ok(Some((upload, parts)))
     }
 
