@@ -14,3 +14,6 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `retry_is_stored_although_every_disk_fails_in_turn_during_its_body` | The change that let a retry with 10 healthy disks displace hints also stopped retaining the shards of all other retries | Product: every retry retains them again. The test is unchanged |
 | `small_disk_that_is_full_gives_its_member_to_a_larger_spare` | A defect, in 8 of 28 runs: once the write probe of the full disk had failed, the disk reported an error, and automatic drains start only from disks without one. The test passed if the drain began first | Product: a disk that lacks only space can be drained. The test is unchanged |
 | `slow_copy_and_completion_publish_nothing_after_the_revocation` | In one full run, `revoke-key` refused with "8 usable disks". A disk had ended its catch-up after the copy began, and the next write of every register log was padded to 32 KiB and waited 10 s behind the copy's reads | Product: [the log is padded only when it grows, and the window is a time](io-window.md). The test is unchanged |
+| `test_failed_requests_are_shown_and_are_not_ingest` | It found an element and read it in two calls. The chart reuses its elements by index, and replaces them when a time label scrolls in or out | Every dashboard test finds and reads or clicks an element in one script. The assertions are unchanged. A click is now a script's, after the same check that nothing covers the element |
+| `new_keys_leave_a_full_home` | It failed 2 of 6 runs on an empty tmpfs, and none on one that was 14% full. PutObject leaves a set that has 5% less free space than another, so the home never filled. The last key then stayed whenever the other set had a late disk | Its cluster has `placement.sample_count = 1`, so the home does fill. Three other set-ups that need a key on its home first store it inline, which pins it. The assertions are unchanged |
+| `test_set_whose_disks_are_opening_is_not_reported_as_lost`, a third time | `admin status --json` ran before any node listened. The test expected no output then, but the command prints a report without nodes | It skips that report |

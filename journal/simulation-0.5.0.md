@@ -61,6 +61,7 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 560223 | After the check of moves, with drives that were briefly full, a listing failed until the timeout | Probably a bucket that a client had deleted, as in two later seeds with this symptom | [The check creates it](moves.md#failing-seeds) |
 | 700014, 700507 | The events described none of a key's versions | The check was wrong. The simulation removes the notification rule before its last phase, and still expected events if that phase added a replication rule | It expects none after the removal. The check before it is unchanged |
 | 2000003023 | A noncurrent version "has never been queued" for replication | **Open.** The build predates two fixes of the scan for existing versions | None |
+| 3100124 | A dead disk kept its member for ever, because an open upload might need it | The simulation was wrong. A fault had prevented the abort of an upload with an unacknowledged part in the format of 0.2.0, which no node can tell from a part that has lost shards | It repeats exactly those aborts after the faults. That replaces the abort of all uploads for seed 2000001013 |
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -72,6 +73,7 @@ The numbers only identify the runs. They do not repeat at another commit.
 | b87e7af9, with the wait of status and the withheld hints | 423 | 2 |
 | 4c077a2e, with the disk scheduler | 684 | 3 |
 | About a34b4a81, with the queue, lagging disks, findings and replication | 633 | 2 |
+| a7d4986e | 1,000 | 2 |
 
 ## Left
 
