@@ -82,10 +82,27 @@ A second confirmation then deleted an object with a lifetime of 70 s after 31 s,
 | Option | Verdict |
 |---|---|
 | Keep the outage whenever the two times differ | Not built. A typed time always differs, so the record would stay for ever, and every later outage would delay all periods since the first |
-| Keep it with a limit on the omitted time | Not built. It needs a new stored field. It would also cover a given time that is too early, which the known issues list |
+| Keep it with a limit on the omitted time | Not built then. It needs a new stored field; see the next section |
 | **After an outage, refuse a time that is over 1 s ahead of the clocks and the count** | Chosen. A time that was read before the command is never ahead of right clocks |
 
 Left: a suspension of all machines stops the count without a restart, and looks like a jump of the clocks.
+
+## A confirmed time that is too early
+
+A typed time is always a little old. The count continued from it, and the outage was erased, so the set forgot that it still lagged. If the clocks fell
+behind afterwards, a key outlived its expiry and a period got too early a start, each by up to that error.
+
+| Option | Verdict |
+|---|---|
+| Refuse a time that is over 1 s behind the clocks | Not built. Nobody types that fast, and operators would pass `$(date)`, which confirms nothing |
+| Delay all periods since the last confirmation by up to 5 minutes at the next one | Not built. It would also cover two wrong sources, but every period from before an outage would end late under right clocks |
+| **The register keeps the difference between the two times** | Chosen. The count is a range: periods start at its upper end, and end by its lower end. Under right clocks the upper end is the wall clock, so no start is late |
+
+The delay for the periods that began during the outage now reaches to the upper end too. Otherwise a second, exact confirmation would have shortened them.
+Only a key from before the confirmation is evaluated at the upper end. A later one has an exact age, and would get 503 before its expiry.
+
+If the clocks are behind and the given time is earlier still, every source agrees on a wrong time. That cannot be told from a right confirmation,
+so the known issues list it among the cases that Barrow cannot fix. The error is then that of the clocks, no longer that of the given time.
 
 ## Keys on a set that counts behind
 

@@ -98,8 +98,9 @@ impl SetClient {
         }
         let (counted, start_lead) = (record.time, get_start_lead(record));
         let continuous_time = self.subtract_jumps(wall_time, counted);
+        let min_start = counted.add_duration(start_lead.unwrap_or_default());
         let bounds = TimeBounds {
-            latest: wall_time.max(counted.add_duration(start_lead.unwrap_or_default())),
+            latest: wall_time.max(min_start).max(record.get_latest_time()),
             follows_outage: start_lead.is_some(),
             corrections: record.optional.corrections,
             ..TimeBounds::new(wall_time, counted)
@@ -223,24 +224,35 @@ impl SetClient {
         self.clock.lock().uncounted_seconds
     }
 
-    /// Moves the counted time to the nearer of `confirmed_time` and the wall clocks' time, so that an
-    /// error in one of them shortens no period. Returns the latter instead if they differ by over [`TOLERANCE`],
-    /// or if the count would stay behind `confirmed_time` after an outage. A confirmation erases the record
-    /// of that outage, which periods and access keys need for as long as the count omits a part of it.
+    /// Moves the counted time to the nearer of `confirmed_time` and the wall clocks' time, and starts
+    /// periods from the later of them, so that an error in one of the two shortens no period.
+    ///
+    /// Returns the wall clocks' time instead if the two differ by over [`TOLERANCE`], or if the clocks
+    /// are behind after an outage. `confirmed_time` may be too early as well, and both would be wrong.
     pub async fn confirm_clock(
         &self,
         confirmed_time: Timestamp,
     ) -> Result<Result<(), Timestamp>, StoreError> {
         self.read_clock_register().await?;
         let time = self.read_clock().await?;
-        let counted = self.get_counted_time();
+        let (counted, age) = (self.get_counted_time(), Stopwatch::new(&self.environment));
         let remaining_lag = confirmed_time.duration_since(time.max(counted.time));
         let omits_outage = counted.optional.outages.is_some() && remaining_lag > MAX_CONFIRMED_LAG;
         if omits_outage || time.get_distance(confirmed_time) > TOLERANCE {
             return Ok(Err(time));
         }
         let (earlier, later) = (time.min(confirmed_time), time.max(confirmed_time));
-        self.change_counted_time(|it| it.confirm_time(it.time.clamp(earlier, later))).await?;
+        let confirm_time = |record: &mut ClockRecord| {
+            let elapsed = age.get_elapsed_time();
+            let [earlier, later] = [earlier, later].map(|time| time.add_duration(elapsed));
+            // A node without the optional fields could not read them.
+            let previous_fields = record.optional;
+            record.confirm_time(earlier, later);
+            if !self.has_optional_fields() {
+                record.optional = previous_fields;
+            }
+        };
+        self.change_counted_time(confirm_time).await?;
         // After this, no node relies on an earlier read of the register.
         sleep(REGISTER_READ_INTERVAL).await;
         Ok(Ok(()))

@@ -42,7 +42,7 @@ impl Gateway {
         };
         // The imported periods keep their length, even if the lost set has counted less than `count`.
         if let Some(mut surviving) = surviving {
-            surviving.confirm_time(count.time);
+            surviving.confirm_time(count.time, count.get_latest_time());
             count.optional.corrections.merge_corrections(&surviving.optional.corrections);
         }
         set.start_counted_time(count).await.map(|()| true)

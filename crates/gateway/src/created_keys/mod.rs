@@ -129,8 +129,8 @@ impl Gateway {
         if definition.lifetime.is_some() && self.find_counted_time().is_none() {
             set.read_counted_time().await?;
         }
-        let has_outage = |counted: ClockRecord| counted.optional.outages.is_some();
-        if definition.lifetime.is_some() && self.find_counted_time().is_some_and(has_outage) {
+        if definition.lifetime.is_some() && self.find_counted_time().is_some_and(|it| it.may_lag())
+        {
             // `may_have_expired_on_other_set` also handles a set that does not answer.
             let sets = self.cluster.list_active_sets();
             let reads = join_all(sets.iter().map(SetClient::read_counted_time));
@@ -192,6 +192,8 @@ impl Gateway {
             ExpiryState::Expired if is_disputed() => ExpiryState::Unknown,
             ExpiryState::Valid
                 if may_have_expired_in_outage(definition, counted)
+                    || (definition.created.counted <= counted.optional.confirmation.time
+                        && has_expired_by_latest_time(definition, counted))
                     || self.may_have_expired_on_other_set(definition, counted, clocks.median) =>
             {
                 ExpiryState::Unknown
@@ -212,10 +214,12 @@ impl Gateway {
             Some(counted) => {
                 definition.evaluate_expiry(ClockTimes { wall, counted }) != ExpiryState::Valid
             }
-            None => has_expired_by_outage_lead(definition, counted),
+            None => {
+                has_expired_by_outage_lead(definition, counted)
+                    || has_expired_by_latest_time(definition, counted)
+            }
         };
-        counted.optional.outages.is_some()
-            && self.cluster.list_active_sets().iter().any(may_have_expired)
+        counted.may_lag() && self.cluster.list_active_sets().iter().any(may_have_expired)
     }
 
     /// Returns this node's count for its own set, or else for any other.
@@ -251,4 +255,10 @@ fn has_expired_by_outage_lead(definition: &KeyDefinition, counted: ClockRecord) 
     let Some(outages) = counted.optional.outages else { return false };
     let wall_time = counted.time.add_duration(outages.max_wall_lead);
     definition.get_expiry_time().is_some_and(|expiry_time| expiry_time <= wall_time)
+}
+
+/// Returns whether the key has expired if `counted` still omits all that its last confirmation has left open.
+fn has_expired_by_latest_time(definition: &KeyDefinition, counted: ClockRecord) -> bool {
+    let age = counted.get_latest_time().duration_since(definition.created.counted);
+    definition.lifetime.is_some_and(|lifetime| age >= lifetime)
 }

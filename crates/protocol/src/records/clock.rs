@@ -31,7 +31,17 @@ barrow_types::optional_fields! {
         /// `None` if the count has not stopped since the last confirmation.
         70 => pub outages: Option<Outages>,
         71 => pub corrections: StartCorrections,
+        72 => pub confirmation: Confirmation,
     }
+}
+
+/// The last confirmation by an operator. It compares two times, of which only one need be right.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// The counted time from which the set has continued.
+    pub time: Timestamp,
+    /// How far the later of the two times was ahead of it. The count may still omit that much.
+    pub max_lag: Duration,
 }
 
 /// The times at which no member of a set was counting. Their lengths are unknown.
@@ -78,14 +88,27 @@ impl ClockRecord {
         }
     }
 
-    /// Continues from `time`. The first outage may have lasted for the whole difference, so the
-    /// periods that have started since then get the part of it by which they did not lead.
-    pub fn confirm_time(&mut self, time: Timestamp) {
+    /// Returns whether the count may be behind the true time.
+    pub fn may_lag(&self) -> bool {
+        self.optional.outages.is_some() || !self.optional.confirmation.max_lag.is_zero()
+    }
+
+    /// Returns the latest time that may be the true one, if there was no outage since the last confirmation.
+    pub fn get_latest_time(&self) -> Timestamp {
+        self.time.add_duration(self.optional.confirmation.max_lag)
+    }
+
+    /// Records that the true time is from `earliest` to `latest`, and moves the count into that range.
+    /// The first outage may have lasted until `latest`, so the periods that have started since then
+    /// get the part of it by which they did not lead.
+    pub fn confirm_time(&mut self, earliest: Timestamp, latest: Timestamp) {
         if let Some(Outages { first_time, min_start_lead, .. }) = self.optional.outages.take() {
-            let delay = time.duration_since(self.time).saturating_sub(min_start_lead);
-            let correction = StartCorrection { first_start: first_time, last_start: time, delay };
+            let delay = latest.duration_since(self.time).saturating_sub(min_start_lead);
+            let correction = StartCorrection { first_start: first_time, last_start: latest, delay };
             self.optional.corrections.add_correction(correction);
         }
+        let time = self.time.clamp(earliest, latest);
+        self.optional.confirmation = Confirmation { time, max_lag: latest.duration_since(time) };
         (self.generation, self.time) = (self.generation + 1, time);
     }
 }

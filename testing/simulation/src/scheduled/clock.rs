@@ -6,7 +6,8 @@ use anyhow::Result;
 use barrow_gateway::PutRequest;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    DefaultRetention, DeleteRequest, LifecycleRule, ObjectLockSettings, RetentionPeriod,
+    ClockTimes, DefaultRetention, DeleteRequest, ExpiryState, KeyDefinition, LifecycleRule,
+    ObjectLockSettings, RetentionPeriod,
 };
 use barrow_types::{NodeId, ObjectKey, RetentionMode, Timestamp};
 use tokio::time::sleep;
@@ -182,6 +183,73 @@ async fn check_periods_after_outage(
     confirm_clocks(4).await;
     assert_eq!(check_periods(&after).await, [true; 2], "shown_days={shown_days}");
     Ok(())
+}
+
+#[test]
+fn early_confirmation_shortens_no_period_and_prolongs_no_key() -> Result<()> {
+    const OUTAGE: Duration = Duration::from_secs(200);
+    const LIFETIME: Duration = Duration::from_secs(400);
+    run_test(1, &[(3, 4)], async |workload| {
+        let world = workload.world;
+        let get_node = || world.get_endpoint(world.nodes[0]).node;
+        let get_set = || get_node().cluster.get_local_set();
+        let set_clocks = async |offset_ms| {
+            world.nodes.iter().for_each(|&node| world.set_wrong_clock(node, offset_ms));
+            sleep(Duration::from_secs(10)).await;
+        };
+        let create_key = || KeyDefinition {
+            id: String::new(),
+            nonce: 0,
+            buckets: Default::default(),
+            creator: String::new(),
+            created: ClockTimes {
+                wall: world.get_timestamp(),
+                counted: get_set().get_counted_time().time,
+            },
+            lifetime: Some(LIFETIME),
+        };
+        let sleep_until_age = async |key: &KeyDefinition, age| {
+            sleep(key.created.wall.add_duration(age).duration_since(world.get_timestamp())).await;
+            get_node().gateway.evaluate_expiry(key)
+        };
+        sleep(Duration::from_secs(20)).await;
+        let earlier_key = create_key();
+        world.nodes.iter().for_each(|&node| world.kill_node(node));
+        sleep(OUTAGE).await;
+        world.nodes.iter().for_each(|&node| world.start_node(node));
+        // The first period begins while the clocks are behind.
+        set_clocks(-190_000).await;
+        let begin_period = async || {
+            anyhow::Ok((
+                world.get_timestamp(),
+                get_set().read_time_bounds().await?.get_period_start(),
+            ))
+        };
+        let mut periods = vec![begin_period().await?];
+        set_clocks(0).await;
+        let early_time = world.get_timestamp().subtract_duration(Duration::from_secs(150));
+        assert_eq!(get_set().confirm_clock(early_time).await, Ok(Ok(())));
+        let later_key = create_key();
+
+        set_clocks(-100_000).await;
+        periods.push(begin_period().await?);
+        let margin = Duration::from_secs(2);
+        assert_ne!(sleep_until_age(&earlier_key, LIFETIME + margin).await, ExpiryState::Valid);
+        set_clocks(0).await;
+        assert_eq!(sleep_until_age(&later_key, LIFETIME - margin).await, ExpiryState::Valid);
+
+        assert_eq!(get_set().confirm_clock(world.get_timestamp()).await, Ok(Ok(())));
+        let bounds = get_set().read_time_bounds().await?;
+        assert!(bounds.latest.duration_since(bounds.earliest) < margin, "{bounds:?}");
+        for (true_start, start) in periods {
+            let corrected = start.add_duration(bounds.corrections.find_delay(start));
+            assert!(
+                true_start.duration_since(corrected) < margin,
+                "{true_start:?}, {start:?}, {bounds:?}"
+            );
+        }
+        Ok(())
+    })
 }
 
 #[test]
