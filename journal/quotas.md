@@ -46,11 +46,23 @@ A restarted node accepted 35 masters in a full bucket during 3 restarts, because
 | The node's own disks say whether a quota exists | They are outdated after a pause, and a node may have none |
 | **The bucket's record says it** | Chosen. Every write reads that record anyway, so the node remembers for 20 s that it had no quota. Only the first write after an idle time reads it once more |
 
-With a quota, the node asks its peers for their reports, which also gives it the last figure of a set that is down. If no peer has one, it waits 10 s for
-that set and then counts only the others. A 503 would stop all ingest into the bucket for as long as one set is down, for the sake of a soft limit.
+With a quota, the node asks its peers for their reports, which also gives it the last figure of a set that is down. It first counted only the other sets if no peer had one,
+because a 503 would stop all ingest into the bucket for as long as one set is down.
 
 Those 10 s used to pass without any question to the peers if no write arrived meanwhile. The node then accepted 5 of 5 objects at 4 times the quota.
 It now omits a set only after it has asked. A node that has had that set's report since its start does not ask, so a set's failure delays no write there.
+
+## A set that stays down after a restart of the others
+
+All reports were in memory, so after a power failure from which one set did not return, a full bucket accepted writes again.
+
+| Option | Verdict |
+|---|---|
+| 503 while a figure is missing | Right, but alone it would stop ingest after just that power failure |
+| Each set stores the others' figures in a register | Not built. A write on 12 disks of every set each 5 s during ingest, and a reader must still compare all sets, because its own may have been down longer |
+| **Every node stores the reports in its state directory, and 503 remains for a figure that no node has** | Chosen. At most one small write a second for each node, and none while no usage changes |
+
+A report has its set's counted time, because ages do not survive a restart. A node asks all nodes instead of those of its set, once after its start.
 
 ## The usage of a prefix
 

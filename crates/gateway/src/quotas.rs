@@ -7,8 +7,11 @@
 //! Without recent reports, either no quota exists, or this node has just started or resumed. The
 //! bucket's record then decides, which every write reads anyway. If that has a quota, the write asks
 //! the peers for their reports, and waits for those that are still missing.
+//!
+//! A set that is down counts with its last report, which every node also keeps in its state
+//! directory. If no node has one, the usage is unknown, and the write fails.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,11 +19,12 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ListQuotaReports, ReportQuotaUsage};
 use barrow_protocol::usage::QuotaUsage;
 use barrow_set_client::Cluster;
-use barrow_types::SetId;
 use barrow_types::version::Feature;
+use barrow_types::{SetId, Timestamp};
 use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::state::Gateway;
@@ -37,6 +41,7 @@ pub struct QuotaReports {
     state: Mutex<ReportState>,
     /// Held by the one request that asks the peers.
     fetch_lock: tokio::sync::Mutex<()>,
+    usage_changed: Notify,
 }
 
 #[derive(Default)]
@@ -52,6 +57,7 @@ struct ReportState {
 }
 
 struct Report {
+    time: Timestamp,
     buckets: BTreeMap<String, QuotaUsage>,
     /// A peer's report can be older than the earliest instant of this machine.
     initial_age: Duration,
@@ -66,6 +72,14 @@ impl Report {
     fn is_recent(&self) -> bool {
         self.get_age() < REPORT_LIFETIME
     }
+
+    /// The age of a report from a file is unknown, and so are those of its copies on other nodes.
+    fn supersedes(&self, other: &Self) -> bool {
+        match self.is_recent() || other.is_recent() {
+            true => self.get_age() <= other.get_age(),
+            false => self.time > other.time,
+        }
+    }
 }
 
 impl ReportState {
@@ -77,8 +91,18 @@ impl ReportState {
 
     fn sum_usage(&self, bucket: &str) -> Option<QuotaUsage> {
         let quota_bytes = self.find_latest_report()?.get(bucket)?.quota_bytes;
+        Some(QuotaUsage { quota_bytes, used_bytes: self.sum_used_bytes(bucket) })
+    }
+
+    fn sum_used_bytes(&self, bucket: &str) -> u64 {
         let shares = self.by_set.values().filter_map(|report| report.buckets.get(bucket));
-        Some(QuotaUsage { quota_bytes, used_bytes: shares.map(|share| share.used_bytes).sum() })
+        shares.map(|share| share.used_bytes).sum()
+    }
+
+    /// Returns an active set whose share of `bucket` this node has never learned.
+    fn find_unreported_set(&self, cluster: &Cluster, bucket: &str) -> Option<SetId> {
+        let has_share = |id| self.by_set.get(&id).is_some_and(|it| it.buckets.contains_key(bucket));
+        (0..cluster.count_active_sets() as u32).map(SetId).find(|&id| !has_share(id))
     }
 
     /// Returns whether every set has reported recently, or has had the time to.
@@ -92,7 +116,9 @@ impl ReportState {
     /// Returns whether the peers cannot add a report, such as that of a set that went down earlier
     /// than `informed_at`, and no report is still expected.
     fn is_complete(&self, cluster: &Cluster) -> bool {
-        let is_current = |report: &Report| Some(report.received_at) >= self.informed_at;
+        let is_current = |report: &Report| {
+            report.initial_age < REPORT_LIFETIME && Some(report.received_at) >= self.informed_at
+        };
         let has_reported = |id| self.by_set.get(&id).is_some_and(is_current);
         self.has_all_reports(cluster)
             && (self.has_asked_peers
@@ -101,14 +127,15 @@ impl ReportState {
 }
 
 impl QuotaReports {
-    /// Ignores a report whose `age` exceeds that of the set's last one.
+    /// Ignores a report that is older than the set's last one.
     pub fn record_report(
         &self,
-        ReportQuotaUsage { set, buckets }: ReportQuotaUsage,
+        ReportQuotaUsage { set, time, buckets }: ReportQuotaUsage,
         age: Duration,
     ) {
+        let report = Report { time, buckets, initial_age: age, received_at: Instant::now() };
         let state = &mut *self.state.lock();
-        let is_latest = |set| state.by_set.get(&set).is_none_or(|known| age <= known.get_age());
+        let is_latest = |set| state.by_set.get(&set).is_none_or(|known| report.supersedes(known));
         if !is_latest(set) {
             return;
         }
@@ -118,13 +145,27 @@ impl QuotaReports {
         if state.latest_set.is_none_or(is_latest) {
             state.latest_set = Some(set);
         }
-        state.by_set.insert(set, Report { buckets, initial_age: age, received_at: Instant::now() });
+        if state.by_set.get(&set).is_none_or(|known| known.buckets != report.buckets) {
+            self.usage_changed.notify_one();
+        }
+        state.by_set.insert(set, report);
+    }
+
+    /// Records a report from before this node's start. It counts only until a later one is known.
+    pub fn restore_report(&self, report: ReportQuotaUsage) {
+        self.record_report(report, REPORT_LIFETIME);
+    }
+
+    /// Returns once a report has changed a quota or a usage since the previous call.
+    pub async fn wait_for_change(&self) {
+        self.usage_changed.notified().await;
     }
 
     /// Returns the reply to [`ListQuotaReports`].
     pub fn list_reports(&self) -> Vec<(ReportQuotaUsage, Duration)> {
         let convert = |(&set, report): (_, &Report)| {
-            (ReportQuotaUsage { set, buckets: report.buckets.clone() }, report.get_age())
+            let buckets = report.buckets.clone();
+            (ReportQuotaUsage { set, time: report.time, buckets }, report.get_age())
         };
         self.state.lock().by_set.iter().map(convert).collect()
     }
@@ -144,7 +185,11 @@ impl Gateway {
             return !self.cluster.versions.has_feature(Feature::QUOTAS)
                 || self.known_buckets.lacks_quota(bucket, REPORT_LIFETIME);
         }
-        let is_within = |it: QuotaUsage| !it.is_exceeded() && state.is_complete(&self.cluster);
+        let is_within = |it: QuotaUsage| {
+            !it.is_exceeded()
+                && state.is_complete(&self.cluster)
+                && state.find_unreported_set(&self.cluster, bucket).is_none()
+        };
         state.sum_usage(bucket).is_none_or(is_within)
     }
 
@@ -156,9 +201,13 @@ impl Gateway {
     ) -> Result<Option<QuotaUsage>, StoreError> {
         let Some(quota_bytes) = self.get_bucket_quota(bucket).await? else { return Ok(None) };
         self.wait_for_quota_reports().await;
-        let reported = self.quotas.state.lock().sum_usage(bucket);
-        let used_bytes = reported.map_or(0, |usage| usage.used_bytes);
-        Ok(Some(QuotaUsage { quota_bytes, used_bytes }).filter(|usage| usage.is_exceeded()))
+        let state = self.quotas.state.lock();
+        let usage = QuotaUsage { quota_bytes, used_bytes: state.sum_used_bytes(bucket) };
+        if usage.is_exceeded() {
+            return Ok(Some(usage));
+        }
+        let unreported = state.find_unreported_set(&self.cluster, bucket);
+        unreported.map_or(Ok(None), |set| Err(StoreError::UnknownQuotaUsage { set }))
     }
 
     /// The peers also have the last report of a set that is down.
@@ -168,8 +217,8 @@ impl Gateway {
         if self.quotas.state.lock().is_complete(&self.cluster) {
             return;
         }
-        let disks = self.cluster.get_local_set().get_disks();
-        let nodes = BTreeSet::from_iter(disks.map(|disk| disk.node));
+        // The nodes of this node's own set may all have been down when that set last reported.
+        let nodes = self.cluster.list_present_nodes();
         let calls = nodes.into_iter().map(|node| self.cluster.call_node(node, &ListQuotaReports));
         for (report, age) in join_all(calls).await.into_iter().flatten().flatten() {
             self.quotas.record_report(report, age);

@@ -14,6 +14,7 @@ mod moves;
 mod moves_file;
 mod node;
 mod old_disks;
+mod quota_file;
 mod retirement;
 mod router;
 mod routes;

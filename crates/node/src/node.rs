@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use crate::moves_file::MovesFile;
 use crate::old_disks::OldDisks;
+use crate::quota_file::QuotaFile;
 use crate::state_file::RetirementsFile;
 
 pub struct Node {
@@ -30,6 +31,7 @@ pub struct Node {
     pub old_disks: OldDisks,
     pub(crate) retirements_file: Arc<RetirementsFile>,
     pub(crate) moves_file: MovesFile,
+    pub(crate) quota_file: QuotaFile,
     /// The labels of its disks at its start, by disk index. It is set once the node has adopted the
     /// retirements in them and in that file.
     pub(crate) labels_loaded: OnceCell<Vec<(usize, Label)>>,
@@ -49,6 +51,7 @@ impl Node {
         let slots = slots.collect();
         Arc::new(Self {
             moves_file: MovesFile::new(cluster.clone(), state_volume.clone()),
+            quota_file: QuotaFile::new(gateway.clone(), state_volume.clone()),
             retirements_file: RetirementsFile::new(cluster.clone(), state_volume),
             cluster,
             delivery: Arc::new(Delivery::new(gateway.clone())),

@@ -44,6 +44,8 @@ impl Node {
         environment.spawn_task(self.gateway.clone().run_key_encryption());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
         let node = self.clone();
+        environment.spawn_task(async move { node.quota_file.run_updates().await });
+        let node = self.clone();
         let update_moves_file = |()| async move { node.moves_file.run_updates().await };
         environment.spawn_task(retirements_loaded.clone().then(update_moves_file));
         let cluster = self.cluster.clone();

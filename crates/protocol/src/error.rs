@@ -127,6 +127,9 @@ pub enum StoreError {
     /// Only the gateway of a request creates it.
     #[error("the access key {key_id} is encrypted with a cluster secret that is no longer in use")]
     UndecryptableKey { key_id: String },
+    /// Only the gateway of a request creates it.
+    #[error("the bucket has a quota, and set {} has not reported how much of it is used", set.0)]
+    UnknownQuotaUsage { set: SetId },
 }
 
 impl StoreError {
@@ -150,6 +153,7 @@ impl StoreError {
                 | RetryTimeout { .. }
                 | Timeout
                 | Self::UnreadableParts { .. }
+                | Self::UnknownQuotaUsage { .. }
         )
     }
 }

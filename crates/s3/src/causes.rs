@@ -17,6 +17,7 @@ impl From<StoreError> for S3Error {
             StoreError::NoQuorum { .. }
             | StoreError::SetBusy { .. }
             | StoreError::UnreadableParts { .. }
+            | StoreError::UnknownQuotaUsage { .. }
             | StoreError::Contended
             | StoreError::RetryTimeout { .. }
             | StoreError::Timeout

@@ -26,7 +26,8 @@ impl MaintainedReplica {
         self.add_upload_usage(&mut usages);
         let buckets =
             usages.into_iter().filter_map(|(name, usage)| Some((name, usage.get_quota_usage()?)));
-        let report = ReportQuotaUsage { set: self.set.id, buckets: buckets.collect() };
+        let time = self.set.get_counted_time().time;
+        let report = ReportQuotaUsage { set: self.set.id, time, buckets: buckets.collect() };
         let cluster = &self.gateway.cluster;
         for node in cluster.get_map().list_nodes() {
             // The call proceeds without its future. A node that misses it gets the next report.

@@ -21,7 +21,7 @@ use barrow_protocol::records::{
     AccessKeyRecord, BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2,
     CLOCK_REGISTER, ClockFields, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord,
     KeyFields, KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MOVES_REGISTER, MemberRecord,
-    MoveRecord, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
+    MoveVote, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
     RevocationRecordV1, VersionFields, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
@@ -36,6 +36,7 @@ use sha2::{Digest, Sha256};
 
 use self::sampler::create_samples;
 use crate::moves_file::StoredMoves;
+use crate::quota_file::StoredQuotaReports;
 use crate::router::RouteTable;
 use crate::routes::add_routes;
 
@@ -147,6 +148,7 @@ fn formats_match_the_golden_file() {
     digests.add_file::<ScrubProgress>();
     digests.add_file::<ShardFooter>();
     digests.add_file::<StoredMoves>();
+    digests.add_file::<StoredQuotaReports>();
     digests.add_file::<UndecodableRecord>();
 
     digests.add_register::<AccessKeyRecord>();
@@ -161,7 +163,7 @@ fn formats_match_the_golden_file() {
     digests.add_earlier_register::<KeyRecordV2>();
     digests.add_earlier_register::<KeyRecordV3>();
     digests.add_register::<MemberRecord>();
-    digests.add_register::<MoveRecord>();
+    digests.add_register::<MoveVote>();
     digests.add_register::<Retirements>();
     digests.add_register::<RevocationRecord>();
     digests.add_earlier_register::<RevocationRecordV1>();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_types::SetId;
+use barrow_types::{SetId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::NodeCall;
@@ -13,6 +13,8 @@ use crate::usage::QuotaUsage;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReportQuotaUsage {
     pub set: SetId,
+    /// The counted time of `set`. It orders the reports that nodes have stored before a restart.
+    pub time: Timestamp,
     /// Every bucket with a quota, and its bytes in `set`.
     pub buckets: BTreeMap<String, QuotaUsage>,
 }

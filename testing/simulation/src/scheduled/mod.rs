@@ -24,6 +24,7 @@ mod parts;
 mod pause;
 mod placement;
 mod publication;
+mod quotas;
 mod read_only_disks;
 mod reads;
 mod recovery;
