@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    Forward, Generation, ImportTarget, KeyError, KeyRecord, Ownership, RETIREMENTS_REGISTER,
-    RetiredVersion, format_claim_scope,
+    ALL_OBJECTS_SCOPE, Forward, Generation, ImportTarget, KeyError, KeyRecord, Ownership,
+    RETIREMENTS_REGISTER, RetiredVersion, format_claim_scope,
 };
 use barrow_set_client::{Retry, SetClient};
 use barrow_types::{ObjectKey, Retirements, SetId, UploadId};
 
-use crate::cluster_records::list_set_names;
+use crate::cluster_records::{has_set_rows, list_set_names};
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
 use crate::state::Gateway;
 
@@ -25,6 +25,11 @@ impl Gateway {
         let names = list_set_names(set, &[&format_claim_scope(Some(home))]).await?;
         let names = names.iter().filter_map(|name| name.split_once('/'));
         Ok(names.map(|(bucket, key)| ObjectKey::new(bucket, key)).collect())
+    }
+
+    /// Returns whether `set` has a version of any object.
+    pub async fn has_any_version(&self, set: &SetClient) -> Result<bool, StoreError> {
+        has_set_rows(set, ALL_OBJECTS_SCOPE).await
     }
 
     /// Keeps `set` from adopting a forward of the retired home of `key`. If it owns the key already,

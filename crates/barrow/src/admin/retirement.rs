@@ -21,7 +21,7 @@ pub struct ResetArguments {
     /// Where an old disk of the set is mounted, on any node. A set keeps its keys only if 4 old disks remain, in place or here. Can be repeated
     #[arg(long = "from", value_name = "DIRECTORY")]
     directories: Vec<PathBuf>,
-    /// Start the set without its keys, although an interrupted reset with --from had the disks for them
+    /// Start the set without the keys that an interrupted reset with --from has not imported yet
     #[arg(long, conflicts_with = "directories")]
     abandon_import: bool,
     /// Confirm that the set's objects are lost until `salvage` restores or exports them from 8 old disks
@@ -50,12 +50,16 @@ pub async fn reset_sets(arguments: ResetArguments) -> Result<()> {
     for set in &report.activated_sets {
         println!("Set {} serves again. Do not return its old disks to their positions.", set.0);
     }
-    for set in &report.empty_sets {
-        println!(
-            "Set {} did not get its keys, because fewer than 4 old disks have complete records. \
-             `barrow admin salvage` lists the keys that old disks know, and copies them with --export.",
-            set.0
-        );
+    for (sets, outcome) in [
+        (&report.empty_sets, "did not get its keys"),
+        (&report.incomplete_sets, "has only the keys that an interrupted reset has imported"),
+    ] {
+        for SetId(set) in sets {
+            println!(
+                "Set {set} {outcome}, because fewer than 4 old disks have complete records. \
+                 `barrow admin salvage` lists the keys that old disks know, and copies them with --export."
+            );
+        }
     }
     for set in &report.preempted_sets {
         println!(

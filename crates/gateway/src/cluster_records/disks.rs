@@ -112,17 +112,39 @@ pub(crate) async fn list_set_names(
         let scan_member = |member| async move {
             MemberDisk { set: set.clone(), member }.scan_pages(scope.to_owned().into()).await
         };
-        let mut scans: FuturesUnordered<_> = MemberSet::ALL.iter().map(scan_member).collect();
-        let (mut available_count, required_count) = (0, READ_QUORUM);
-        while available_count < required_count {
-            let error = StoreError::NoQuorum { set: set.id, available_count, required_count };
-            if let Ok((rows, true)) = scans.next().await.ok_or(error)? {
-                names.extend(extract_names(scope, rows));
-                available_count += 1;
-            }
-        }
+        scan_read_quorum(set, scan_member, |rows| names.extend(extract_names(scope, rows))).await?;
     }
     Ok(names)
+}
+
+/// Returns whether any of 8 serving disks of `set` has a row in `scope`. It reads one page of each.
+pub(crate) async fn has_set_rows(set: &SetClient, scope: &'static str) -> Result<bool, StoreError> {
+    let call = &ScanClaims { prefix: scope.into(), start: scope.into() };
+    let scan_member = |member| async move {
+        let reply = set.call_member(member, call).await?;
+        Ok((reply.value.rows, reply.report.state == DiskState::Serving))
+    };
+    let mut has_rows = false;
+    scan_read_quorum(set, scan_member, |rows| has_rows |= !rows.is_empty()).await?;
+    Ok(has_rows)
+}
+
+/// Gives `visit` the rows of the first 8 members for which `scan_member` reports a serving disk.
+async fn scan_read_quorum<F: Future<Output = Result<(Vec<IndexRow>, bool), CallError>>>(
+    set: &SetClient,
+    scan_member: impl Fn(MemberIndex) -> F,
+    mut visit: impl FnMut(Vec<IndexRow>),
+) -> Result<(), StoreError> {
+    let mut scans: FuturesUnordered<_> = MemberSet::ALL.iter().map(scan_member).collect();
+    let (mut available_count, required_count) = (0, READ_QUORUM);
+    while available_count < required_count {
+        let error = StoreError::NoQuorum { set: set.id, available_count, required_count };
+        if let Ok((rows, true)) = scans.next().await.ok_or(error)? {
+            visit(rows);
+            available_count += 1;
+        }
+    }
+    Ok(())
 }
 
 fn extract_names(scope: &str, rows: Vec<IndexRow>) -> impl Iterator<Item = String> {

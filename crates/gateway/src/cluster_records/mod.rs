@@ -30,7 +30,7 @@ use barrow_protocol::records::{
 use barrow_types::{RegisterId, Retirements};
 
 pub use self::disks::RecordDisk;
-pub(crate) use self::disks::list_set_names;
+pub(crate) use self::disks::{has_set_rows, list_set_names};
 use self::joining::JoinableKind;
 use self::replicator::ReplicatedKind;
 use crate::state::Gateway;

@@ -84,7 +84,7 @@ pub enum RetirementError {
     #[error(
         "set {set} does not serve yet, because an interrupted reset had old disks with its keys; reset \
          it again with that --from. If those disks are gone, reset it with --abandon-import, and it \
-         starts without its keys"
+         starts without the keys that it has not imported yet"
     )]
     ImportUnfinished { set: u32 },
     #[error("another reset of set {set} is running, or a node has restarted; repeat the command")]

@@ -84,7 +84,8 @@ impl<'a> OldSet<'a> {
                 Some(error) => error.to_string(),
                 None if member.is_replaced() => "its replacement has the later ones".to_owned(),
                 None if !member.has_all_records() => {
-                    "some were lost with an earlier database".to_owned()
+                    "it may lack some, because its log is damaged or its database was replaced"
+                        .to_owned()
                 }
                 None if member.disk.has_known_generation() => return None,
                 None => "the disk has no intact label".to_owned(),

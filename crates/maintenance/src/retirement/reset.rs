@@ -44,6 +44,9 @@ pub struct ResetReport {
     pub activated_sets: Vec<SetId>,
     /// Those of them whose keys were not imported, because fewer than 4 databases remain.
     pub empty_sets: Vec<SetId>,
+    /// Those of them that have only the keys that an interrupted reset has imported, for the same reason.
+    #[serde(default)]
+    pub incomplete_sets: Vec<SetId>,
     /// Those of them that another reset has completed first, which has ended this one's import.
     pub preempted_sets: Vec<SetId>,
     /// The other sets that need a reset. While there is one, no successor serves.
@@ -236,7 +239,10 @@ impl Administration {
         if self.cluster.get_retirements().expects_import(set.id) && !is_abandoned {
             return Err(RetirementError::ImportUnfinished { set: set.id.0 });
         }
-        report.empty_sets.push(set.id);
+        match self.gateway.has_any_version(set).await? {
+            true => report.incomplete_sets.push(set.id),
+            false => report.empty_sets.push(set.id),
+        }
         Ok(None)
     }
 

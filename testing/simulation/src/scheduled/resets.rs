@@ -11,7 +11,7 @@ use barrow_config::EXPORT_BUCKET;
 use barrow_consensus::Request;
 use barrow_gateway::ListRequest;
 use barrow_maintenance::{ResetReport, ResetRequest, RetirementError};
-use barrow_protocol::envelope::{DiskCall, NodeCall};
+use barrow_protocol::envelope::{DiskCall, Envelope, NodeCall};
 use barrow_protocol::messages::{ExchangeRetirements, FindOldDisks, Propose, RetireDisk};
 use barrow_protocol::records::{DeleteRequest, ExpansionRecord, KeyRecord, decode_record};
 use barrow_types::{NodeId, READ_QUORUM, RegisterId, SET_SIZE, SetId};
@@ -126,6 +126,13 @@ fn drives_of_an_interrupted_reset_are_no_survivors() -> Result<()> {
     })
 }
 
+/// Returns whether `call` would store a value of `register` for which `is_selected` holds.
+fn is_import(call: &Envelope, register: RegisterId, is_selected: fn(&KeyRecord) -> bool) -> bool {
+    call.method == Propose::METHOD
+        && matches!(call.decode_message(), Ok(Propose { id, request: Request::Accept(accept), .. })
+            if id == register && decode_record(&accept.value.payload).is_ok_and(|record| is_selected(&record)))
+}
+
 /// Drops the calls of `node` that would store a value of the test's key for which `is_dropped` holds.
 /// Returns the id of that rule, and a token that is cancelled at the first such call.
 fn drop_imports(
@@ -136,13 +143,11 @@ fn drop_imports(
     let (register, token) = (RegisterId::for_key(&workload.keys[0].name), CancellationToken::new());
     let first_call = token.clone();
     let rule = drop_calls(workload.world, move |sender, call| {
-        let is_import = (sender, call.method) == (node, Propose::METHOD)
-            && matches!(call.decode_message(), Ok(Propose { id, request: Request::Accept(accept), .. })
-                if id == register && decode_record(&accept.value.payload).is_ok_and(|record| is_dropped(&record)));
-        if is_import {
+        let is_lost = sender == node && is_import(call, register, is_dropped);
+        if is_lost {
             first_call.cancel();
         }
-        is_import
+        is_lost
     });
     (rule, token)
 }
@@ -299,6 +304,37 @@ fn paused_reset_reports_that_another_has_ended_its_import() -> Result<()> {
         world.network.rules.remove_rule(rule);
         let report = paused_reset.await?;
         ensure!(report.preempted_sets == [SetId(0)], "the paused reset has returned {report:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn abandoned_import_reports_that_it_has_imported_keys() -> Result<()> {
+    run_test(1, &[(12, 1); 2], async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        workload.put_version(false).await?;
+        expand_cluster(world, Duration::ZERO).await;
+        let old_drives = &copy_first_drives(world).await;
+        replace_first_set(world).await;
+        let (first_node, second_node) = (world.sets[1].get_node(0), world.sets[1].get_node(1));
+        // The reset stops once it has sent the key's record.
+        let (register, import) = (RegisterId::for_key(key), CancellationToken::new());
+        let first_call = import.clone();
+        drop_calls(world, move |_, call| {
+            if is_import(call, register, KeyRecord::has_versions) {
+                first_call.cancel();
+            }
+            false
+        });
+        let reset = reset_first_set_from(world, first_node, old_drives);
+        ensure!(import.run_until_cancelled(reset).await.is_none(), "the reset has finished");
+        sleep(SETTLING_TIME).await;
+
+        let node = world.get_endpoint(second_node).node;
+        let request = &ResetRequest { abandons_import: true, ..create_reset_request(SetId(0)) };
+        let report = node.administration.reset_sets(request).await?;
+        assert!(node.gateway.locate_key(key).await?.1.has_versions());
+        assert_eq!((report.empty_sets, report.incomplete_sets), (vec![], vec![SetId(0)]));
         Ok(())
     })
 }
