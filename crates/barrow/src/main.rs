@@ -1,5 +1,9 @@
 //! The `barrow` command. Each subcommand has its own module.
 
+// Unlike those of `std`, these macros do not panic once a reader such as `head` has closed the pipe.
+#[macro_use(print, println, eprintln)]
+extern crate anstream;
+
 mod admin;
 mod certificate_expiry;
 mod cluster;
@@ -70,7 +74,10 @@ impl ConfigArgument {
 }
 
 fn main() -> ExitCode {
-    run_program(Arguments::parse().command).unwrap_or_else(|error| {
+    let arguments = Arguments::parse();
+    // The macros of `anstream` would otherwise remove control characters from keys.
+    anstream::ColorChoice::AlwaysAnsi.write_global();
+    run_program(arguments.command).unwrap_or_else(|error| {
         // A reader such as `head` may close the output early.
         if error.downcast_ref::<io::Error>().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe)
         {

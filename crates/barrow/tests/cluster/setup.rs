@@ -25,6 +25,17 @@ fn assert_output(directory: &Path, arguments: &str, exit_code: i32, expected: &s
 }
 
 #[test]
+fn command_finishes_although_its_reader_has_closed_the_pipe() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (_, writer) = std::io::pipe()?;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_barrow"));
+    command.args("cluster init --hosts store{01..12} --disks /mnt/a".split(' '));
+    let output = command.current_dir(&directory).stdout(writer).output()?;
+    assert!(output.status.success(), "{output:?}");
+    Ok(())
+}
+
+#[test]
 fn init_writes_a_secure_configuration_once() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let directory = directory.path();
