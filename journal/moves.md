@@ -217,16 +217,29 @@ reserved spares as present, and waits for 15 minutes.
 
 ## The dependence on set 0
 
-It remains. With exactly 8 disks, set 0 could let a spare catch up, but cannot decide that move or any other.
+The record was first one register on set 0. With a rack and one more disk of that set out of service, no member of any set could move, although
+spares matter most then. Set 0 could even have filled a spare from its 8 disks, but could not decide to.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
-| Set 0 decides its own moves with 8 votes | Two such quorums share only 4 disks, which may all roll back. Two spares could then get one member in one epoch |
-| Another set decides the moves of set 0 | Both would take spares and number epochs without seeing each other |
-| Paxos over the registers of 3 sets | Safe, but it needs a reconfiguration when a cluster reaches 3 sets, and a reset would erase an acceptor's promises |
+| Set 0 decides its own moves with 8 votes | Rejected. Two such quorums share only 4 disks, which may all roll back. Two spares could then get one member in one epoch |
+| The same, with a spare that was named in advance as a further voter | Not built. It is safe on paper and would help a cluster of one set. But it needs quorums of their own in the register and its catch-up, and helps no other set |
+| Another set decides the moves of set 0 | Rejected. Both would take spares and number epochs without seeing each other |
+| **Paxos over the registers of sets 0 to 2** | Chosen. Each register is an acceptor that never rolls back, so the protocol is the plain one |
 
-The case needs 4 disks of set 0 out of service before any is replaced, such as a rack and one disk. A replacement in the bay still works then. To make it rarer,
-set 0 may take the last spares after the death of a node.
+Two objections had first kept it from being built:
+
+- **The third set needs a reconfiguration.** It does not. Set 0 changes the record alone only while it has promised no ballot, and a round needs set 0 until a voter has accepted one.
+- **A reset erases an acceptor.** Until it has accepted a ballot again, a successor counts only beside both others. That restores its value, but not its promises,
+  with which a paused proposer could overwrite a decided move. So a ballot begins with the voters' generations, and any round that knows the successor outranks those.
+
+A read needs no write if two voters have accepted the same ballot and promised nothing since. Without the second condition, a plan that only
+the third voter has could take effect hours after its survey.
+
+`crates/protocol/tests/model/move_votes.rs` runs the production rules with two proposers, a node that knows only set 0, and a reset of any voter.
+It finds a lost change for each of three removed safeguards: the generations in the ballot, the rule for a successor, and the check of promises on set 0.
+
+With one or two sets, no two of three exist, so set 0 still decides alone, and may take the last spares. A replacement in the bay works without any decision.
 
 ## The targets
 

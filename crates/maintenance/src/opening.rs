@@ -81,7 +81,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         hint_count: replica.hint_offers.lock().count_hints(),
         write_bytes_per_second: report.load.write_rate.map(get_value),
         read_bytes_per_second: report.load.read_rate.map(get_value),
-        repair: replica.repair_queue.get_status(report.get_usable_space().available_bytes),
+        repair: replica.repair_queue.get_status(report.get_usable_space().total_bytes),
         scrub: ScrubStatus {
             corrupt_shards: replica.disk.get_corrupt_shard_count(),
             ..replica.scrubber.get_status()

@@ -87,7 +87,7 @@ impl SetClient {
     }
 
     /// Returns whether any of `members` answers this node, serves and completes I/O.
-    async fn has_live_member(&self, members: MemberSet) -> bool {
+    pub async fn has_live_member(&self, members: MemberSet) -> bool {
         let replies = self.call_members(members, &Ping);
         let is_live = |member| !self.get_health().failed.contains(member);
         replies.any(|(member, reply)| ready(reply.is_ok() && is_live(member))).await

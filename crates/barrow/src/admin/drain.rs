@@ -91,7 +91,7 @@ fn list_remaining_work(status: &ClusterStatus, names: &[String]) -> Result<Vec<S
         names.iter().any(|name| name == disk || Some(name.as_str()) == node)
     };
     if !status.moves.is_current {
-        return Ok(vec!["set 0, which decides all moves, does not answer".to_owned()]);
+        return Ok(vec!["the sets that decide all moves do not answer".to_owned()]);
     }
     let mut lines = Vec::new();
     for disk in list_disks(status).filter(|disk| is_selected(&disk.id)) {
@@ -133,7 +133,8 @@ pub fn describe_drain(drain: &DrainStatus) -> String {
     }
     if copy.is_finished {
         return format!(
-            "{target} has its shards, and takes over once everything has 9 other holders"
+            "{target} has its shards, and takes over once everything has 9 other holders, and \
+             the earlier moves of its set have finished"
         );
     }
     let remaining = copy.remaining_seconds.map(|seconds| {

@@ -153,9 +153,13 @@ fn write_status(output: &mut dyn Write, report: &StatusReport) -> io::Result<()>
         0 => String::new(),
         set_count => format!(", apart from those of {set_count} sets that do not answer"),
     };
-    let objects = describe_holders(cluster.objects_by_live_holders, cluster.objects_in_progress);
+    let objects = describe_holders(
+        cluster.objects_by_live_holders,
+        cluster.objects_in_progress,
+        "newer than this command",
+    );
     writeln!(output, "Objects  {objects}{omission}")?;
-    let uploads = describe_holders(cluster.uploads_by_live_holders, 0);
+    let uploads = describe_uploads(cluster);
     writeln!(output, "Uploads  {uploads}{omission}")?;
     writeln!(output, "Queues   {}", describe_queues(gateways))?;
     let hint_counts = list_disks(cluster).map(|disk| disk.hint_count).filter(|&count| count > 0);
@@ -234,14 +238,23 @@ fn describe_disks(status: &ClusterStatus) -> String {
     format!("{serving_count} of {} serving, {available} free of {total}{faults}", disks.count())
 }
 
-fn describe_holders(histogram: HolderHistogram, new_count: u64) -> String {
+fn describe_uploads(status: &ClusterStatus) -> String {
+    let uploads = status.sets.iter().map(|set| &set.uploads);
+    let examined =
+        std::array::from_fn(|count| uploads.clone().map(|set| set.count_examined()[count]).sum());
+    let unexamined_count = uploads.flat_map(|set| set.unexamined_by_live_holders).sum();
+    describe_holders(examined, unexamined_count, "still being checked")
+}
+
+/// `other_count` items are not in `histogram`, for `other_reason`.
+fn describe_holders(histogram: HolderHistogram, other_count: u64, other_reason: &str) -> String {
     let counts = histogram.into_iter().enumerate().rev();
     let groups: Vec<_> = counts
         .filter(|&(_, object_count)| object_count > 0)
         .map(|(holder_count, object_count)| {
             format!("{object_count} with {holder_count} live holders")
         })
-        .chain((new_count > 0).then(|| format!("{new_count} newer than this command")))
+        .chain((other_count > 0).then(|| format!("{other_count} {other_reason}")))
         .collect();
     if groups.is_empty() { "none".to_owned() } else { groups.join(", ") }
 }

@@ -12,7 +12,7 @@ use barrow_protocol::reports::{
     LATE_THRESHOLD, MoveStatus, NodeStatus, RepairStatus, SetStatus,
 };
 use barrow_set_client::{CallError, SetClient};
-use barrow_types::{DiskId, MemberSet, NodeId, Role, SET_SIZE, SetId, WRITE_QUORUM};
+use barrow_types::{DiskId, MemberIndex, MemberSet, NodeId, Role, SET_SIZE, SetId, WRITE_QUORUM};
 use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -106,8 +106,9 @@ impl Administration {
         }
     }
 
-    /// Returns whether everything that `set` had acknowledged before the call is fsynced on 12 disks.
-    pub(crate) async fn is_set_healthy(&self, set: &SetClient) -> bool {
+    /// Returns whether all 12 disks of `set` work, and `member` has fsynced everything that the set had
+    /// acknowledged before the call. Another member may lack objects, as a full disk does for good.
+    pub(crate) async fn is_member_complete(&self, set: &SetClient, member: MemberIndex) -> bool {
         let barrier = Instant::now();
         let (mut previous, mut intact_since) = (None, None);
         let map = self.cluster.get_map();
@@ -125,7 +126,13 @@ impl Administration {
             let summary =
                 update_summary(set, &nodes, Some(barrier), &mut intact_since, previous).await;
             if summary.status.health <= summary.expected_health {
-                return summary.status.health == Health::Healthy;
+                let SetStatus { health, uploads, complete_members, .. } = &summary.status;
+                return *health == Health::Healthy
+                    || (*health == Health::Degraded
+                        && !summary.status.has_pending_checks
+                        && !summary.status.may_omit_keys
+                        && complete_members.contains(&member)
+                        && uploads.by_live_holders[..SET_SIZE].iter().all(|&count| count == 0));
             }
             previous = Some(summary);
             sleep((barrier.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;

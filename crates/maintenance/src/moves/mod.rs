@@ -2,9 +2,10 @@
 //!
 //! | Module | Runs on | Job |
 //! |---|---|---|
+//! | `record` | Any node | Reads and changes the record that decides all moves |
 //! | `survey` | | The state of all members and spares at one time |
 //! | `planner` | | Chooses the spare for a member, without I/O |
-//! | `mover` | One node of set 0 | Times the outages, and commits moves |
+//! | `mover` | One node of set 0, or else of set 1 | Times the outages, and commits moves |
 //! | `commands` | Any node | `drain`, `remove-node`, and the suspension of automatic moves |
 //! | `set_planner` | | Chooses the disks of new sets, without I/O |
 //! | `set_creation` | The mover's node | Adds a set of spares to the map |
@@ -20,6 +21,7 @@ mod copy;
 pub(crate) mod former_disks;
 mod mover;
 mod planner;
+mod record;
 mod report;
 mod set_creation;
 mod set_planner;

@@ -1,8 +1,8 @@
 //! The worker that moves members without an operator, and that commits every drain.
 //!
-//! It runs on the coordinator of the deciding set. Two movers at a time are harmless, because each
-//! plan replaces only the record that it was made from. The timers are in memory, so a new
-//! coordinator begins the delay again.
+//! It runs on one node, usually the coordinator of set 0. Two movers at a time are harmless, because
+//! each plan replaces only the record that it was made from. The timers are in memory, so a new
+//! mover begins the delay again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,10 +12,10 @@ use barrow_placement::Fit;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::SurveyNode;
-use barrow_protocol::records::{DECIDING_SET, PlannedMove};
-use barrow_protocol::reports::NodeStatus;
+use barrow_protocol::records::PlannedMove;
+use barrow_protocol::reports::{DiskStatus, NodeStatus};
 use barrow_types::version::Feature;
-use barrow_types::{DiskId, MoveCause, Role, SET_SIZE, mark_rare_branch};
+use barrow_types::{DiskId, MoveCause, MoveEpoch, Role, SET_SIZE, mark_rare_branch};
 use futures::future::join_all;
 use metrics::gauge;
 use tokio::time::{Instant, sleep};
@@ -51,6 +51,8 @@ enum Condition {
 struct Timers {
     durations: BTreeMap<(DiskId, Condition), Duration>,
     updated_at: Option<Instant>,
+    /// The moves whose targets have been seen to lack nothing. What they lack later has other causes.
+    finished_moves: BTreeSet<MoveEpoch>,
 }
 
 impl Timers {
@@ -62,6 +64,21 @@ impl Timers {
         let advance =
             |key| (key, self.durations.get(&key).map_or(Duration::ZERO, |&sum| sum + step));
         self.durations = conditions.into_iter().map(advance).collect();
+    }
+
+    fn record_finished_moves(&mut self, survey: &Survey) {
+        let refilled = survey.list_members().filter(|member| member.is_refilled());
+        self.finished_moves.extend(refilled.map(|member| member.role.epoch));
+    }
+
+    /// Returns whether the set of `member` has one holder fewer because of its move, and waiting
+    /// would end that. A slow disk defers its repairs for as long as clients write.
+    fn is_move_running(&self, member: &Member) -> bool {
+        let is_stuck = |disk: &DiskStatus| disk.repair.is_blocked || disk.is_persistently_slow();
+        member.role.epoch > 0
+            && member.is_refilling()
+            && !self.finished_moves.contains(&member.role.epoch)
+            && !member.status.as_ref().is_none_or(is_stuck)
     }
 
     fn has_lasted(&self, member: &Member, condition: Condition, duration: Duration) -> bool {
@@ -211,11 +228,6 @@ impl<'a> Pass<'a> {
     fn is_ready_to_commit(&self, member: &Member, drain: &PlannedMove) -> bool {
         let Role { set, .. } = member.role;
         let copy = self.survey.spares.get(&drain.target).and_then(|spare| spare.copy);
-        // The set has one holder fewer until the target of its previous move has checked its files.
-        let is_refilling = |peer: &Member| {
-            let is_blocked = peer.status.as_ref().is_none_or(|disk| disk.repair.is_blocked);
-            peer.role.epoch > 0 && peer.is_refilling() && !is_blocked
-        };
         let surveyed_epoch = self.survey.record.membership.get_set_epoch(set);
         (copy.is_some_and(|copy| copy.is_finished)
             || self.timers.has_lasted(member, Condition::SlowSource, SLOW_SOURCE_DELAY))
@@ -223,7 +235,7 @@ impl<'a> Pass<'a> {
             && self.plan.rate_current_fit(member, drain.target) != Fit::Unacceptable
             && self.plan.check_peers(member).is_ok()
             && self.plan.record.membership.get_set_epoch(set) == surveyed_epoch
-            && !self.survey.list_peers(member).any(is_refilling)
+            && !self.survey.list_peers(member).any(|peer| self.timers.is_move_running(peer))
     }
 
     /// Drains working disks that are unreliable or that a spare would improve on, if their sets can spare them.
@@ -267,7 +279,7 @@ impl<'a> Pass<'a> {
 }
 
 impl Administration {
-    /// Moves members while this node coordinates the deciding set. It never returns.
+    /// Moves members while this node is the mover. It never returns.
     pub async fn run_mover(self: Arc<Self>) {
         let cluster = &self.cluster;
         let worker = cluster.workers.register_worker("mover");
@@ -276,9 +288,8 @@ impl Administration {
         let mut timers = Timers::default();
         loop {
             sleep(interval).await;
-            let set = cluster.get_set(DECIDING_SET);
             if cluster.versions.has_feature(Feature::MEMBER_MOVES)
-                && worker.track_step(set.is_coordinated_locally(&worker)).await
+                && worker.track_step(self.is_mover(&worker)).await
             {
                 worker.track_run(self.run_mover_pass(&mut timers, delay, interval)).await;
             } else {
@@ -297,6 +308,7 @@ impl Administration {
     ) -> Result<(), StoreError> {
         let (survey, nodes) = &self.take_survey().await?;
         timers.update_timers(list_conditions(survey), interval + SurveyNode::TIMEOUT);
+        timers.record_finished_moves(survey);
         let plan = Plan::new(survey);
         let mut pass = Pass { administration: self, survey, nodes, timers, delay, plan };
         pass.add_takeovers().await;
@@ -320,5 +332,33 @@ impl Administration {
             return Ok(());
         }
         self.commit_plan(survey, &pass.plan.record).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_protocol::reports::LATE_THRESHOLD;
+
+    use super::*;
+    use crate::moves::planner::tests::Fixture;
+
+    #[test]
+    fn only_the_first_refill_of_a_disk_that_is_not_slow_delays_a_drain() {
+        let fixture = Fixture::new(12, 1, None);
+        let mut survey = Survey::new(fixture.map, fixture.record, &fixture.nodes);
+        let mut timers = Timers::default();
+        survey.sets[0][0].role.epoch = 1;
+        for (pending_objects, slow_seconds, expected) in [
+            (5, None, true),
+            (5, Some(LATE_THRESHOLD.as_secs()), false),
+            (5, None, true),
+            (0, None, false),
+            (5, None, false),
+        ] {
+            let disk = survey.sets[0][0].status.as_mut().unwrap();
+            (disk.repair.pending_objects, disk.slow_seconds) = (pending_objects, slow_seconds);
+            timers.record_finished_moves(&survey);
+            assert_eq!(timers.is_move_running(&survey.sets[0][0]), expected);
+        }
     }
 }

@@ -6,10 +6,11 @@ pub(super) mod tests;
 use std::cmp::Reverse;
 
 use barrow_placement::Fit;
-use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove};
+use barrow_protocol::records::{MoveRecord, PlannedMove};
 use barrow_protocol::reports::{Obstacle, SpareState};
 use barrow_types::{DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
 
+use super::record::select_voters;
 use super::survey::{Member, Survey};
 
 /// One in this many spares is kept for failed disks and for sets that lack two members. A dead node
@@ -73,9 +74,9 @@ impl<'a> Plan<'a> {
         // An operator's drain still keeps the source from becoming a spare.
         let is_drained = drain.is_some_and(|drain| drain.cause == MoveCause::Drain);
         let planned = self.plan_move(member, if is_drained { MoveCause::Drain } else { cause })?;
-        // All later moves depend on the deciding set.
+        // In a small cluster, all later moves depend on one set.
         let is_urgent = planned.cause != MoveCause::NodeOutage
-            || member.role.set == DECIDING_SET
+            || select_voters(self.survey.sets.len()).0 == [member.role.set]
             || self.survey.count_working_peers(member) < SET_SIZE - 1;
         if !is_urgent && drain.is_none() {
             self.check_reserve()?;

@@ -6,21 +6,22 @@ use std::time::Duration;
 
 use barrow_placement::{ClusterMap, Fit};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{DECIDING_SET, MoveRecord, PlannedMove, SetRequest};
+use barrow_protocol::records::{MoveRecord, PlannedMove, SetRequest};
 use barrow_protocol::reports::{
-    Departure, DrainStatus, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
+    Departure, DrainStatus, Health, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
 use barrow_types::version::Feature;
-use barrow_types::{Membership, Move, READ_QUORUM, WRITE_QUORUM};
+use barrow_types::{Membership, Move, READ_QUORUM, SetId, WRITE_QUORUM};
 use tokio::time::timeout;
 
 use super::planner::Plan;
+use super::record::select_voters;
 use super::set_creation::count_forming_sets;
 use super::set_planner::{SetObstacle, plan_sets};
 use super::survey::{Member, Survey};
 use crate::administration::Administration;
 
-/// A report must also work while the deciding set has no quorum.
+/// A report must also work while the sets with the move record have no quorum.
 const REPORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Administration {
@@ -42,7 +43,7 @@ impl Administration {
         Ok(has_feature())
     }
 
-    /// Like [`Self::refresh_moves`]. Returns `None` if the deciding set does not answer promptly.
+    /// Like [`Self::refresh_moves`]. Returns `None` if the sets with the record do not answer promptly.
     pub async fn attempt_move_refresh(&self) -> Option<MoveRecord> {
         timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await.ok()?.ok()
     }
@@ -94,6 +95,7 @@ impl Administration {
             ..record.set_request
         };
         let set_obstacle = (unreserved.set_count > 0).then(|| match survey.is_complete() {
+            true if has_needed_donor(&plan, sets) => Some(SetObstacle::DonorNeeded),
             true => plan_sets(&plan, unreserved).obstacle,
             false => Some(SetObstacle::SurveyIncomplete),
         });
@@ -116,9 +118,25 @@ impl Administration {
     }
 }
 
+/// Returns whether a disk that a member has left for a new set cannot be erased without an operator.
+fn has_needed_donor(plan: &Plan, sets: &[SetStatus]) -> bool {
+    let is_needed = |entry: &Move| {
+        let index = entry.set.0 as usize;
+        let member = plan.survey.sets.get(index).and_then(|set| set[entry.member].status.as_ref());
+        member.is_some_and(|disk| disk.repair.is_blocked || sets[index].health == Health::AtRisk)
+    };
+    plan.list_freed_disks()
+        .filter_map(|disk| plan.record.membership.find_disk_move(disk))
+        .any(is_needed)
+}
+
 fn list_takeovers(survey: &Survey, sets: &[SetStatus]) -> Vec<Takeover> {
-    let deciding_members = survey.sets[DECIDING_SET.0 as usize].iter();
-    let can_decide = deciding_members.filter(|member| member.is_working()).count() >= WRITE_QUORUM;
+    let is_writable = |set: &&SetId| {
+        let members = survey.sets[set.0 as usize].iter();
+        members.filter(|member| member.is_working()).count() >= WRITE_QUORUM
+    };
+    let (voters, quorum) = select_voters(survey.sets.len());
+    let can_decide = voters.iter().filter(is_writable).count() >= quorum;
     let mut plan = Plan::new(survey);
     let mut takeovers = Vec::new();
     for member in plan.list_outages() {

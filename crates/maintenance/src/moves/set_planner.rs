@@ -34,6 +34,11 @@ pub enum SetObstacle {
     SparesTooClose(Concentration),
     #[error("a node with members does not answer, or has not examined its spares")]
     SurveyIncomplete,
+    #[error(
+        "a disk whose member has moved keeps its files while its set is at risk, or its new disk \
+         cannot be repaired; see `barrow admin status`"
+    )]
+    DonorNeeded,
 }
 
 /// A disk of the pool.

@@ -162,7 +162,7 @@ impl Spare<'_> {
         Ok(result?)
     }
 
-    /// Keeps the files of a member that has left this disk, at least until 12 others hold everything.
+    /// Keeps the files of a member that has left this disk, at least until its new disk has everything.
     async fn release_when_unneeded(&mut self, label: Label) -> Result<(), ClosedDisk> {
         let cluster = &self.administration.cluster;
         let (set_id, member) = self.slot.read_position(&label)?;
@@ -189,7 +189,7 @@ impl Spare<'_> {
         if !departure.cause.is_source_reusable() {
             return Ok(());
         }
-        if self.administration.is_set_healthy(&set).await {
+        if self.administration.is_member_complete(&set, member).await {
             mark_rare_branch!("a vacated disk is erased, and becomes a spare");
             let disk = self.slot.get_name();
             tracing::warn!(disk, set = set_id.0, "erasing a disk whose member has moved");

@@ -1,4 +1,4 @@
-//! The state of all members and spares at one time, and the register that decides their moves.
+//! The state of all members and spares at one time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ProbeAbsentNodes, SurveyNode};
-use barrow_protocol::records::{DECIDING_SET, MOVES_REGISTER, MoveRecord};
+use barrow_protocol::records::{DECIDING_SET, MoveRecord};
 use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareState, SpareStatus};
 use barrow_runtime::audit_layout_change;
 use barrow_set_client::{CallError, compute_median};
@@ -206,36 +206,6 @@ impl Survey {
 }
 
 impl Administration {
-    /// Returns a value that 9 disks have accepted, and adopts it.
-    pub(super) async fn read_move_record(&self) -> Result<MoveRecord, StoreError> {
-        // After a reset of the deciding set, only the nodes' labels have the earlier moves.
-        let known = self.cluster.get_membership();
-        let set = self.cluster.get_set(DECIDING_SET);
-        let mut record: MoveRecord = set.read_durable_register(MOVES_REGISTER).await?;
-        if record.membership.merge_membership(&known) {
-            record = self.change_move_record(|_| ()).await?;
-        }
-        self.cluster.adopt_move_record(&record);
-        Ok(record)
-    }
-
-    /// Applies `change` in one swap, adopts the result and returns it.
-    pub(super) async fn change_move_record(
-        &self,
-        change: impl Fn(&mut MoveRecord) + Send + Sync,
-    ) -> Result<MoveRecord, StoreError> {
-        let known = self.cluster.get_membership();
-        let change_record = |record: &mut MoveRecord| {
-            record.membership.merge_membership(&known);
-            change(record);
-            Ok(record.clone())
-        };
-        let set = self.cluster.get_set(DECIDING_SET);
-        let record = set.change_register(MOVES_REGISTER, change_record).await?;
-        self.cluster.adopt_move_record(&record);
-        Ok(record)
-    }
-
     /// Stores `plan`, unless the record has changed since `survey`. Every limit that the planner has
     /// checked therefore holds for the committed members.
     pub(super) async fn commit_plan(
@@ -276,8 +246,13 @@ impl Administration {
     /// statuses, by node id.
     pub(super) async fn take_survey(&self) -> Result<(Survey, Vec<NodeStatus>), StoreError> {
         let record = self.read_move_record().await?;
-        // This follows the read, so that the map has every disk and set that the record names.
-        self.cluster.refresh_map_from(&self.cluster.get_set(DECIDING_SET)).await?;
+        // This follows the read, so that the map has every disk that the record names.
+        self.cluster.refresh_map().await?;
+        let node_count = self.cluster.get_map().list_nodes().len();
+        if record.list_nodes().any(|node| node.0 as usize >= node_count) {
+            // Only that set may know yet that an expansion is listed.
+            self.cluster.refresh_map_from(&self.cluster.get_set(DECIDING_SET)).await?;
+        }
         let map = self.cluster.get_map();
         let nodes = self.survey_nodes(&map, &record).await;
         let mut survey = Survey::new(map, record, &nodes);

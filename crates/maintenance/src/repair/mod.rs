@@ -9,12 +9,14 @@ mod batch;
 mod interrupted;
 pub(crate) mod inventory;
 pub(crate) mod object;
+mod outages;
 mod pass;
 pub(crate) mod rounds;
 
 use std::sync::Arc;
 
 use self::inventory::{collect_changes, maintain_queue, set_flag_when_checked};
+use self::outages::retry_after_outages;
 use self::pass::run_passes;
 use self::rounds::run_rounds;
 use crate::maintained::MaintainedReplica;
@@ -31,5 +33,6 @@ pub async fn run_repair(replica: Arc<MaintainedReplica>) {
         set_flag_when_checked(&replica),
         run_rounds(&replica, Lane::Regular),
         run_rounds(&replica, Lane::Retry),
+        retry_after_outages(&replica),
     );
 }

@@ -200,6 +200,7 @@ impl Round<'_> {
                     format!("{}: {error}", self.replica.set.describe_member(self.replica.member));
                 tracing::debug!(?register, error, "a repair failed");
                 self.replica.repair_queue.record_attempt(register, Some(error));
+                self.replica.repair_queue.attempt_failed.notify_one();
             }
         }
         if lane != self.lane {

@@ -160,6 +160,7 @@ pub struct RepairQueue {
     pub check_added: Notify,
     pub check_is_urgent: Notify,
     pub flag_cleared: Notify,
+    pub attempt_failed: Notify,
     /// Held while the checked flag is set or cleared.
     pub flag_lock: tokio::sync::Mutex<()>,
     pass_requested: Notify,
@@ -168,8 +169,9 @@ pub struct RepairQueue {
 }
 
 impl RepairQueue {
-    /// `available_bytes` is the disk's space for shards.
-    pub fn get_status(&self, available_bytes: u64) -> RepairStatus {
+    /// `capacity_bytes` is the disk's total space for shards. Its free space would predict nothing,
+    /// because a pending object counts in full even if the disk has all of its shards.
+    pub fn get_status(&self, capacity_bytes: u64) -> RepairStatus {
         let state = self.state.lock();
         let tasks = state.entries.values().filter_map(|entry| entry.task);
         let pending_objects = tasks.clone().count() as u64;
@@ -183,7 +185,7 @@ impl RepairQueue {
             }
             _ => 0,
         };
-        let is_blocked = pending_bytes > available_bytes
+        let is_blocked = pending_bytes > capacity_bytes
             || state.entries.values().any(|entry| entry.repair_error.is_some());
         RepairStatus {
             is_auditing: state.is_auditing(),
@@ -428,6 +430,16 @@ impl RepairQueue {
 
     pub(crate) async fn wait_for_added_task(&self, lane: Lane) {
         self.task_added[lane as usize].notified().await;
+    }
+
+    /// Makes the repairs that have failed due, as if they had never been attempted.
+    pub(crate) fn forget_failures(&self) {
+        for Entry { task, repair_error, .. } in self.state.lock().entries.values_mut() {
+            if let Some(task) = task.as_mut().filter(|task| task.lane == Lane::Retry) {
+                (task.due_at, task.attempt_count, *repair_error) = (Instant::now(), 0, None);
+            }
+        }
+        self.task_added[Lane::Retry as usize].notify_one();
     }
 
     /// Schedules the next attempt. Only a check removes a task, so that damage found during an

@@ -7,7 +7,7 @@ use barrow_protocol::messages::MissingHolders;
 use barrow_protocol::records::ObjectName;
 use barrow_protocol::reports::{DegradedObject, Health, SetStatus};
 use barrow_protocol::usage::Usage;
-use barrow_types::{RegisterId, UploadId, WRITE_QUORUM};
+use barrow_types::{MemberSet, RegisterId, UploadId, WRITE_QUORUM};
 use bytes::Bytes;
 
 use super::MAX_NAMED_OBJECTS;
@@ -107,6 +107,15 @@ impl Tally {
         }
     }
 
+    fn select_complete_members(&self) -> MemberSet {
+        if !self.scan.behind.is_empty() {
+            return MemberSet::EMPTY;
+        }
+        let counted = self.scan.missing_holders.values().filter(|missing| self.is_counted(missing));
+        let audited = self.scan.select_holders(&MissingHolders::default());
+        counted.fold(audited, |members, missing| members & self.scan.select_holders(missing))
+    }
+
     fn into_status(mut self, excerpt: IndexExcerpt) -> SetStatus {
         let mut status = std::mem::take(&mut self.status);
         let mut unlisted_count: u64 = excerpt.buckets.values().map(Usage::get_object_count).sum();
@@ -124,6 +133,7 @@ impl Tally {
             object_count: counted + status.objects_in_progress,
             live_disk_count: self.scan.live.len(),
             health: compute_health(&self.scan, |missing| self.is_counted(missing)),
+            complete_members: self.select_complete_members().iter().collect(),
             named_objects: self.list_named_objects(&excerpt),
             buckets: excerpt.buckets,
             ..status

@@ -18,6 +18,9 @@ pub(crate) fn summarize_uploads(mut uploads: Vec<UploadRedundancy>) -> UploadSta
     for upload in uploads {
         let UploadRedundancy { live_holders, unexamined_count, repair_error, .. } = upload;
         status.by_live_holders[live_holders] += 1;
+        let is_unknown =
+            (live_holders + 1..=live_holders + unexamined_count).contains(&WRITE_QUORUM);
+        status.unexamined_by_live_holders[live_holders] += u64::from(is_unknown);
         status.pending_count += u64::from(upload.is_pending && repair_error.is_none());
         if live_holders + unexamined_count >= WRITE_QUORUM && repair_error.is_none() {
             continue;

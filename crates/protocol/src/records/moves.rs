@@ -1,20 +1,13 @@
-//! The register on [`DECIDING_SET`](super::DECIDING_SET) that decides every move of a member.
+//! The record that decides every move of a member. [`MoveVote`](super::MoveVote) stores it.
 //!
 //! One swap of it commits a move, reserves a spare for a drain, cancels a drain or suspends the
 //! automatic moves, so these never race with each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use barrow_consensus::IndexEntry;
 use barrow_placement::ExpansionNumber;
-use barrow_types::encoding::Versioned;
-use barrow_types::{DiskId, Membership, MoveCause, NodeId, RegisterId, Role, SET_SIZE, SetId};
+use barrow_types::{DiskId, Membership, MoveCause, NodeId, Role, SET_SIZE, SetId};
 use serde::{Deserialize, Serialize};
-
-use super::register::RegisterRecord;
-
-/// The id is not a hash, so no bucket or object key has it.
-pub const MOVES_REGISTER: RegisterId = RegisterId(*b"..moves of members between disks");
 
 /// A move that has its target, but is not committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,18 +50,24 @@ pub struct MoveRecord {
     pub reserved_set: Option<ReservedSet>,
 }
 
-impl Versioned for MoveRecord {
-    const FORMAT_NAME: &str = "move record";
-    const FORMAT_VERSION: u8 = 1;
-}
-
-impl RegisterRecord for MoveRecord {
-    fn get_index_entries(&self) -> Vec<IndexEntry> {
-        Vec::new()
-    }
-}
-
 impl MoveRecord {
+    /// Adds the committed moves that a reset has erased from this record. Its plans may then be
+    /// outdated too, so they end.
+    pub fn restore_moves(&mut self, known: &Membership) {
+        if self.membership.merge_membership(known) {
+            (self.drains, self.set_request, self.reserved_set) = Default::default();
+        }
+    }
+
+    /// Returns the nodes that the record names.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let moved = self.membership.list_moves().flat_map(|entry| [entry.source, entry.target]);
+        let drained = self.drains.values().flat_map(|drain| [drain.source, drain.target]);
+        let reserved = self.reserved_set.iter().flat_map(|reserved| reserved.disks);
+        let disks = moved.chain(drained).chain(reserved);
+        disks.map(|disk| disk.node).chain(self.drained_nodes.iter().copied())
+    }
+
     /// Gives the member to the target, and ends any drain of the source.
     pub fn commit_move(&mut self, PlannedMove { role, source, target, cause }: PlannedMove) {
         self.drains.remove(&source);

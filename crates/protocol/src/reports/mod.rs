@@ -323,6 +323,8 @@ pub struct SetStatus {
     pub named_objects: Vec<DegradedObject>,
     /// The pending repairs that keep failing. An object counts once for each disk that lacks it.
     pub failing_repair_count: u64,
+    /// The indexes in `disks` of those that hold every counted object.
+    pub complete_members: Vec<usize>,
     pub uploads: UploadStatus,
     pub load: LoadStatus,
     pub buckets: BucketUsages,

@@ -124,7 +124,9 @@ pub enum Obstacle {
     SourceNeeded,
     #[error("a part of an open upload cannot be read without it")]
     PartsNeeded,
-    #[error("set 0, which decides all moves, does not accept writes")]
+    #[error(
+        "moves need set 0 to accept writes, or 2 of the sets 0 to 2 in a cluster that has them"
+    )]
     NoDecidingSet,
     #[error("no spare is ready")]
     NoSpare,

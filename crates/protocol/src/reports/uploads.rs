@@ -12,12 +12,23 @@ use super::{DegradedObject, HolderHistogram};
 #[serde(default)]
 pub struct UploadStatus {
     pub by_live_holders: HolderHistogram,
+    /// Those of `by_live_holders` that are below 9 only because disks have yet to be examined.
+    pub unexamined_by_live_holders: HolderHistogram,
     /// Uploads with files to examine or shards to rebuild, unless their repair keeps failing.
     pub pending_count: u64,
     /// Uploads that have fewer than 9 live holders, or whose repair keeps failing.
     pub problem_count: u64,
     /// The first of those.
     pub named: Vec<DegradedUpload>,
+}
+
+impl UploadStatus {
+    /// Returns `by_live_holders` without the uploads whose risk is unknown.
+    pub fn count_examined(&self) -> HolderHistogram {
+        std::array::from_fn(|count| {
+            self.by_live_holders[count] - self.unexamined_by_live_holders[count]
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

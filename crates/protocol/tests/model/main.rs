@@ -7,6 +7,7 @@
 mod buckets;
 mod completion;
 mod expansion;
+mod move_votes;
 mod ownership;
 mod part_versions;
 mod retirement;

@@ -19,7 +19,9 @@ use crate::operations::upload::resumption::abandon_upload;
 use crate::operations::upload::{list_parts, upload_master};
 use crate::wait::wait_until;
 use crate::workload::Workload;
-use crate::world::{Disruption, Disruptions, Snapshot, World};
+use crate::world::{
+    CAPACITY_BYTES, Disruption, Disruptions, FULL_DRIVE_FREE_BYTES, Snapshot, World,
+};
 
 const SPARE_DELAY: Duration = Duration::from_secs(10);
 /// Far more than a takeover needs.
@@ -96,6 +98,57 @@ fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
         world.network.faults.lock().cut_links.clear();
         wait_until_healthy(workload).await?;
         ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
+        Ok(())
+    })
+}
+
+#[test]
+fn repair_that_has_failed_during_a_partition_is_not_reported_after_it() -> Result<()> {
+    run_test(11, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        for extra_seconds in [0, 15] {
+            wait_until_healthy(workload).await?;
+            world.kill_node(set.get_node(11));
+            upload_master(workload, &workload.keys[0]).await?;
+            // This discards the hints. The last member then has only 7 sources.
+            world.nodes.iter().for_each(|&node| world.kill_node(node));
+            let (rack, others) = world.nodes.split_at(4);
+            let links =
+                rack.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
+            world.network.faults.lock().cut_links.extend(links);
+            world.nodes.iter().for_each(|&node| world.start_node(node));
+            sleep(OUTAGE_DURATION + Duration::from_secs(extra_seconds)).await;
+            let administration = world.get_endpoint(set.get_node(11)).node.administration.clone();
+            let is_blocked =
+                async || administration.sample_cluster_status().await.repair.is_blocked;
+            ensure!(is_blocked().await, "the repair has not failed");
+            world.network.faults.lock().cut_links.clear();
+            sleep(Duration::from_secs(12)).await;
+            ensure!(!is_blocked().await, "the repair is still reported as failing");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn vacated_disk_becomes_a_spare_although_a_full_peer_lacks_an_object() -> Result<()> {
+    run_test(12, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        set.drives[2]
+            .change_faults(|faults| faults.used_bytes = CAPACITY_BYTES - FULL_DRIVE_FREE_BYTES[0]);
+        sleep(SPARE_DELAY).await;
+        upload_master(workload, &workload.keys[0]).await?;
+        let source = set.disks[7];
+        world.kill_node(source.node);
+        wait_for_moves(world, 1).await?;
+        world.start_node(source.node);
+        wait_until("the vacated disk is erased", async || {
+            Ok((!world.drives[&source].has_file("label")).then_some(()).context("it has its label"))
+        })
+        .await?;
+        ensure!(workload.get_status().await?.degraded_objects == 1, "the full disk has the master");
         Ok(())
     })
 }
@@ -185,6 +238,58 @@ fn vacated_disk_that_cannot_write_its_label_does_not_open_without_peers() -> Res
         sleep(SPARE_DELAY).await;
         let role = world.get_endpoint(source.node).node.cluster.find_local_role(source.index);
         ensure!(role.is_none(), "the vacated disk has {role:?}");
+        Ok(())
+    })
+}
+
+/// Set 0 keeps 8 disks, which cannot write but can fill a spare, or none.
+#[test]
+fn members_move_while_the_first_set_accepts_no_writes() -> Result<()> {
+    for dead_count in [4, SET_SIZE] {
+        run_test(9, &[(12, 3)], async |workload| {
+            let world = workload.world;
+            world.enable_spares(SPARE_DELAY);
+            wait_until_healthy(workload).await?;
+            upload_master(workload, &workload.keys[0]).await?;
+            let mut drives = Vec::from_iter((0..dead_count).map(|it| world.sets[0].disks[it]));
+            drives.push(world.sets[2].disks[7]);
+            let set_failure = |is_dead| {
+                drives
+                    .iter()
+                    .for_each(|it| world.drives[it].change_faults(|it| it.is_dead = is_dead));
+            };
+            set_failure(true);
+            sleep(OUTAGE_DURATION).await;
+            let expected_epoch = if dead_count == SET_SIZE { 1 } else { drives.len() as u32 };
+            ensure!(
+                world.get_membership().get_epoch() == expected_epoch,
+                "{:?}",
+                world.get_membership()
+            );
+            if dead_count == SET_SIZE {
+                world.get_endpoint(NodeId(0)).node.administration.suspend_moves(true).await?;
+                set_failure(false);
+            }
+            wait_until_healthy(workload).await?;
+            let objects = check_convergence(workload).await?;
+            check_eight_survivors(workload, &objects).await
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn move_record_outlasts_the_reset_of_each_voter() -> Result<()> {
+    run_test(10, &[(12, 3)], async |workload| {
+        let world = workload.world;
+        wait_until_healthy(workload).await?;
+        world.get_endpoint(NodeId(0)).node.administration.suspend_moves(true).await?;
+        for index in 0..3 {
+            lose_and_reset_set(world, index).await?;
+            wait_until_healthy(workload).await?;
+            let moves = workload.get_status().await?.moves;
+            ensure!(moves.is_current && moves.is_suspended, "{moves:?}");
+        }
         Ok(())
     })
 }

@@ -62,7 +62,7 @@ pub fn can_rebuild_disks(set: &SetStatus) -> bool {
 }
 
 fn has_unreadable_data(set: &SetStatus) -> bool {
-    let histograms = [set.objects_by_live_holders, set.uploads.by_live_holders];
+    let histograms = [set.objects_by_live_holders, set.uploads.count_examined()];
     histograms.iter().flat_map(|counts| &counts[..READ_QUORUM]).any(|&count| count > 0)
 }
 
@@ -149,7 +149,7 @@ fn get_risk_advice(set: &SetStatus) -> &'static str {
 }
 
 fn find_data_problem(set: &SetStatus) -> Option<Problem> {
-    let [object_count, upload_count] = [set.objects_by_live_holders, set.uploads.by_live_holders]
+    let [object_count, upload_count] = [set.objects_by_live_holders, set.uploads.count_examined()]
         .map(|histogram| histogram[..WRITE_QUORUM].iter().sum::<u64>());
     let (severity, condition, cause, next_step) = match set.health {
         Health::AtRisk if object_count + upload_count > 0 => {

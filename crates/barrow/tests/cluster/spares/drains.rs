@@ -42,6 +42,18 @@ async fn drain_copies_each_shard_once_and_rebuilds_none() -> Result<()> {
 }
 
 #[tokio::test]
+async fn drain_of_a_disk_that_is_over_half_full_is_not_blocked() -> Result<()> {
+    let (cluster, client) = start_with_masters(configure_drains()).await?;
+    for index in 0..32 {
+        client.put_object(BUCKET, &format!("frame{index}"), Content::new(index, 4 * MIB)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    // The shards take about 18 MiB. The latency lets the command see the target's repair.
+    cluster.set_fault("node5/spare0", "--capacity 32MiB --latency 20ms").await?;
+    cluster.run_command(&["admin", "drain", "node5/disk0", "--wait"]).await.map(drop)
+}
+
+#[tokio::test]
 async fn drained_node_can_be_switched_off_under_load() -> Result<()> {
     let (cluster, _) = start_with_masters(configure_drains().with_disks_per_node(2)).await?;
     let client = Client::new(cluster.get_client_options(1..12))?;
