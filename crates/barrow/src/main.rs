@@ -1,7 +1,7 @@
 //! The `barrow` command. Each subcommand has its own module.
 
 // Unlike those of `std`, these macros do not panic once a reader such as `head` has closed the pipe.
-#[macro_use(print, println, eprintln)]
+#[macro_use(println, eprintln)]
 extern crate anstream;
 
 mod admin;

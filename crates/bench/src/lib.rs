@@ -5,8 +5,8 @@
 //! load against a local cluster while it injects faults, and compares the figures with targets.
 //! The sweep does the same with random loads and faults.
 
-// Unlike those of `std`, these macros do not panic once a reader such as `head` has closed the pipe.
-#[macro_use(print, println, eprintln)]
+// Unlike that of `std`, this macro does not panic once a reader such as `head` has closed the pipe.
+#[macro_use(eprintln)]
 extern crate anstream;
 
 mod command;

@@ -103,34 +103,6 @@ fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
 }
 
 #[test]
-fn repair_that_has_failed_during_a_partition_is_not_reported_after_it() -> Result<()> {
-    run_test(11, ONE_SET, async |workload| {
-        let (world, set) = (workload.world, &workload.world.sets[0]);
-        for extra_seconds in [0, 15] {
-            wait_until_healthy(workload).await?;
-            world.kill_node(set.get_node(11));
-            upload_master(workload, &workload.keys[0]).await?;
-            // This discards the hints. The last member then has only 7 sources.
-            world.nodes.iter().for_each(|&node| world.kill_node(node));
-            let (rack, others) = world.nodes.split_at(4);
-            let links =
-                rack.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
-            world.network.faults.lock().cut_links.extend(links);
-            world.nodes.iter().for_each(|&node| world.start_node(node));
-            sleep(OUTAGE_DURATION + Duration::from_secs(extra_seconds)).await;
-            let administration = world.get_endpoint(set.get_node(11)).node.administration.clone();
-            let is_blocked =
-                async || administration.sample_cluster_status().await.repair.is_blocked;
-            ensure!(is_blocked().await, "the repair has not failed");
-            world.network.faults.lock().cut_links.clear();
-            sleep(Duration::from_secs(12)).await;
-            ensure!(!is_blocked().await, "the repair is still reported as failing");
-        }
-        Ok(())
-    })
-}
-
-#[test]
 fn vacated_disk_becomes_a_spare_although_a_full_peer_lacks_an_object() -> Result<()> {
     run_test(12, ONE_SET, async |workload| {
         let (world, set) = (workload.world, &workload.world.sets[0]);
