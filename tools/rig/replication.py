@@ -26,6 +26,7 @@ from typing import Any
 
 from disk_time import DiskMeter, measure_window
 from harness import Run, add_benchmark_options, find_server_binary, run_variants
+from hdd import MEDIA_MB_S
 from link import Link
 from options import create_parser, parse_options
 from processes import start_process, wait_for_exit, wait_until
@@ -43,6 +44,10 @@ SUFFIXES = ("", "-backlog", "-without-rules")
 VARIANTS = ("master", *(load + suffix for load in ("peak", "saturated") for suffix in SUFFIXES))
 # From the request that sets a rule for existing objects until their copies are running.
 SCAN_DELAY_S = 10
+PRINTED_FIGURES = (
+    *("copy_mb_s", "limit_share", "middle_mb_s", "middle_limit_share"),
+    *("ingest_share", "copy_share", "backlog_age_s", "event_ms", "masters_failed"),
+)
 
 
 class Webhook(BaseHTTPRequestHandler):
@@ -97,14 +102,16 @@ class ReplicationRun(SteadyRun):
         arguments = f"{LOAD} --bucket {BUCKET} --progress {self.progress_path} --sparse"
         arguments += " --read-window 0.001 --verify-deadline 5"
         if name == "master":
-            return f"{arguments} --clients 1 --masters-per-client 1 --parts {options.parts}"
+            arguments += " --clients 1 --masters-per-client 1 --deadline 3600"
+            return f"{arguments} --parts {options.parts}"
         if name.startswith("peak"):
             rate = PEAK_DISK_BYTES_PER_S * DATA_SHARD_COUNT // options.time_scale
             arguments += f" --rate-limit {rate}"
-        # Short masters make the copies start within the warm-up.
+        if name == "peak-backlog":
+            arguments += f" --rate-limit-delay {options.warm_up}"
         deadline_s = options.warm_up + options.window + INGEST_MARGIN_S
         deadline_s += SCAN_DELAY_S * name.endswith("-backlog")
-        return f"{arguments} --clients 2 --parts 8-16 --deadline {deadline_s}"
+        return f"{arguments} --clients 2 --parts 48-96 --deadline {deadline_s}"
 
     def add_rules(self, existing_status: str) -> None:
         queue = {"QueueArn": "arn:barrow:sqs::pipeline:webhook", "Events": ["s3:ObjectCreated:*"]}
@@ -130,8 +137,17 @@ class ReplicationRun(SteadyRun):
         self.s3.complete_multipart_upload(**upload, MultipartUpload=parts)
         self.completion_times[key] = time.monotonic()
 
+    def wait_for_bytes(self, byte_count: float) -> tuple[float, int]:
+        """Return the time at which the link has delivered `byte_count`, and the exact count."""
+        while self.link.delivered_bytes.value < byte_count:
+            time.sleep(0.01)
+        return time.monotonic(), self.link.delivered_bytes.value
+
     def measure_master(self) -> Report:
-        """Measure from the request that sets the rule until the master is COMPLETED."""
+        """Measure from the first request to the remote until the master is COMPLETED.
+
+        The rate of the middle half is that of a long master, whose start and end do not matter.
+        """
         # After unthrottled writes, the nodes would take their disks for SSDs.
         self.disk_set.apply_faults(is_throttled=True)
         self.load.start_phase()
@@ -140,20 +156,25 @@ class ReplicationRun(SteadyRun):
         self.prepare_cold_phase()
         self.add_rules("Enabled")
         # The scan for existing objects starts with a delay, which a new master does not have.
-        initial_bytes = self.link.delivered_bytes.value
-        while self.link.delivered_bytes.value == initial_bytes:
-            time.sleep(0.01)
-        meter, head = DiskMeter(self.run), {"Bucket": BUCKET, "Key": master["Key"]}
+        start_time, initial_bytes = self.wait_for_bytes(self.link.delivered_bytes.value + 1)
+        size, scale = master["Size"], self.options.time_scale
+        first_time, first_bytes = self.wait_for_bytes(initial_bytes + size / 4)
+        meter = DiskMeter(self.run)
+        last_time, last_bytes = self.wait_for_bytes(initial_bytes + size * 3 / 4)
+        window, head = meter.finish_window(), {"Bucket": BUCKET, "Key": master["Key"]}
         while self.s3.head_object(**head).get("ReplicationStatus") != "COMPLETED":
             time.sleep(0.1)
-        window = meter.finish_window()
-        scale = self.options.time_scale
-        rate_mb_s = master["Size"] / 1e6 / (window.end.time - window.start.time) * scale
-        disk_limit_mb_s = (self.disk_set.roofline_mb_s or 0) * scale * NODE_COUNT / DATA_SHARD_COUNT
+        rate_mb_s = size / 1e6 / (time.monotonic() - start_time) * scale
+        middle_mb_s = (last_bytes - first_bytes) / 1e6 / (last_time - first_time) * scale
+        limit_mb_s = min(
+            self.options.link_mb_s, MEDIA_MB_S * (NODE_COUNT - len(self.options.fault))
+        )
         return {
             "copy_mb_s": round(rate_mb_s, 1),
-            "limit_share": compute_ratio(rate_mb_s, min(self.options.link_mb_s, disk_limit_mb_s)),
-            **window.summarize_set(),
+            "limit_share": compute_ratio(rate_mb_s, limit_mb_s),
+            "middle_mb_s": round(middle_mb_s, 1),
+            "middle_limit_share": compute_ratio(middle_mb_s, limit_mb_s),
+            **self.summarize_window(window),
         }
 
     def measure_load(self) -> Report:
@@ -173,6 +194,9 @@ class ReplicationRun(SteadyRun):
             sent_mb = (self.link.delivered_bytes.value - initial_bytes) / 1e6
         self.load.wait_for_phase("read")
         report = self.summarize_rate("ingest_share", "acknowledged_bytes", window)
+        gauges = window.end.metrics.items()
+        ages = (age for name, age in gauges if name.startswith("replication_backlog_age"))
+        report["backlog_age_s"] = max(ages, default=0)
         report["copy_share"] = compute_ratio(
             sent_mb / self.options.window, self.disk_set.roofline_mb_s or 0
         )
@@ -188,7 +212,7 @@ class ReplicationRun(SteadyRun):
                 "p99": round(delays[math.ceil(0.99 * len(delays)) - 1], 1),
                 "max": round(delays[-1], 1),
             }
-        return report | window.summarize_set()
+        return report | self.summarize_window(window)
 
     def run_phases(self) -> Report:
         self.load.wait_for_phase("ingest")
@@ -197,10 +221,9 @@ class ReplicationRun(SteadyRun):
         self.load.start_phase()
         self.load.wait_for_phase("verify")
         report |= self.verify_masters()
-        names = ("copy_mb_s", "limit_share", "ingest_share", "copy_share", "event_ms")
-        figures = (
-            f"{name}={report[name]}" for name in (*names, "masters_failed") if name in report
-        )
+        if self.options.trace:
+            self.add_causes()
+        figures = (f"{name}={report[name]}" for name in PRINTED_FIGURES if name in report)
         print(self.run.variant.name, *figures, file=sys.stderr)
         return report
 
@@ -250,17 +273,19 @@ def measure_variant(options: argparse.Namespace, name: str) -> int:
 
 
 def main() -> int:
-    parser = create_parser(__doc__, time_scale=4)
+    parser = create_parser(__doc__, time_scale=2)
     add_benchmark_options(parser)
     add_option = parser.add_argument
     add_option("--variant", nargs="+", default=["master"], choices=VARIANTS)
     add_option("--link-mb-s", type=float, default=math.inf, help="the rate of the link")
     add_option("--round-trip-ms", type=float, default=80)
-    add_option("--parts", type=int, default=96, help="of the variant master")
+    add_option("--parts", type=int, default=320, help="of the variant master")
     add_option("--fault", action="append", default=[], choices=("dead", "trickle"))
     add_option("--probers", type=int, default=0, help="clients that time events")
     add_option("--warm-up", type=float, default=25, help="ingest time before the window")
     add_option("--window", type=float, default=30, help="measured ingest time")
+    add_option("--trace", action="store_true", help="attribute the time of the disks to causes")
+    add_option("--timeline-directory", type=Path, help="with --trace, gets one disk's accesses")
     options = parse_options(parser)
     if options.system != "barrow" or options.repeats != 1:
         parser.error("replication needs --system barrow and --repeats 1")
