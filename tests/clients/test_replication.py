@@ -222,6 +222,12 @@ def test_copy_has_the_checksum_headers_tags_and_lock(sites, tmp_path):
     sites.wait_until_copied()
     assert read_versions(sites.target, bucket) == read_versions(sites.source, bucket)
 
+    upload = {"Bucket": bucket, "Key": "empty-part"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1)["ETag"]}
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    wait_until(lambda: get_status(s3, bucket, "empty-part") == "COMPLETED")
+
 
 def test_later_changes_are_copied_but_no_deletion_of_a_version(sites):
     bucket, s3 = sites.create_buckets(ObjectLockEnabledForBucket=True), sites.source

@@ -1,5 +1,6 @@
 //! Failures of a request, classified by whether a retry can help.
 
+use std::error::Error as _;
 use std::time::Duration;
 
 use http::StatusCode;
@@ -13,7 +14,7 @@ pub enum Error {
     Service { status: StatusCode, code: String, message: String },
     #[error("cannot connect to {endpoint}: {cause}")]
     Connect { endpoint: String, cause: std::io::Error },
-    #[error("connection failed: {0:?}")]
+    #[error("connection failed: {}", .0.source().unwrap_or(.0))]
     Transport(#[from] hyper::Error),
     #[error("no byte was transferred for {0:?}")]
     Timeout(Duration),

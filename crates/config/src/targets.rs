@@ -50,7 +50,7 @@ pub struct RemoteConfig {
     pub region: String,
     /// The remote's bucket for each bucket that may use it.
     pub buckets: BTreeMap<String, String>,
-    /// The parts and large objects that each node sends at a time. Each takes up to 64 MiB of memory.
+    /// The parts and large objects that each node sends at a time. They share 32 MiB of memory for each.
     #[serde(default = "get_default_transfers")]
     pub transfers_per_node: usize,
 }
@@ -60,7 +60,7 @@ fn get_default_region() -> String {
 }
 
 fn get_default_transfers() -> usize {
-    32
+    64
 }
 
 /// Both sections, by name.

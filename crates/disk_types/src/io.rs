@@ -13,6 +13,7 @@ pub enum IoClass {
     Client,
     Repair,
     Scrub,
-    /// Only a cluster at version 5 has replication, so no older node gets this.
+    /// No message contains it, because their formats are those of version 4. Its reads have their own call.
+    #[serde(skip)]
     Replication,
 }

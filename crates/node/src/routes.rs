@@ -98,6 +98,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, ListReadableFiles>();
     router.add_disk_call::<Replica, ReadManifest>();
     router.add_stream_call::<Replica, ReadShard>();
+    router.add_stream_call::<Replica, ReadShardForCopy>();
 
     router.add_disk_call::<Replica, ReadRevocations>();
     router.add_disk_call::<Replica, ReadVote>();

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use barrow_buffer::FileBytes;
-use barrow_disk::{DiskError, DiskResult, Inventory};
+use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
 use barrow_protocol::envelope::DiskOutcome;
 use barrow_protocol::messages::{
-    ListFiles, ListReadableFiles, ReadManifest, ReadShard, RenewLease,
+    ListFiles, ListReadableFiles, ReadManifest, ReadShard, ReadShardForCopy, RenewLease,
 };
 use barrow_rpc::{MAX_PAYLOAD_SIZE, Stream};
 use barrow_types::encoding::encode_value;
@@ -73,5 +73,18 @@ impl StreamHandler<ReadShard> for Replica {
         let payload = result.unwrap_or(FileBytes::Copied(Bytes::new()));
         // A failure means that the reader no longer needs the reply.
         let _ = stream.sender.send_file_frame(encode_value(&outcome), payload).await;
+    }
+}
+
+impl StreamHandler<ReadShardForCopy> for Replica {
+    async fn serve_stream(
+        self: &Arc<Self>,
+        call: ReadShardForCopy,
+        payload: Bytes,
+        stream: Stream,
+    ) {
+        let ReadShardForCopy { upload, part, range } = call;
+        let call = ReadShard { upload, part, range, class: IoClass::Replication };
+        self.serve_stream(call, payload, stream).await;
     }
 }

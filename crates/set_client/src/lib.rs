@@ -52,6 +52,7 @@ pub use health::{
     compute_rate_ratio, is_lagging,
 };
 pub use peer_clocks::PeerClocks;
+pub use read::window::MAX_WINDOW_BYTES;
 pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};
 pub use rebuild::decoded_body::DecodedBody;

@@ -1,7 +1,8 @@
 //! Limits the bodies that one node reads and sends for one remote.
 //!
-//! A part is first read into memory in whole shards, and then sent. The two steps have separate limits,
-//! because the disks need a short queue and a link with a long round trip needs many connections.
+//! A part is read into memory in whole shards, sent, and then stored by the remote. These steps have
+//! separate limits: the disks need a short queue, a long round trip needs many parts in memory, and the
+//! wait for the remote's disks needs only a connection.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,8 +10,9 @@ use std::sync::Arc;
 
 use barrow_gateway::LocatedKey;
 use barrow_protocol::StoreError;
-use barrow_set_client::ObjectStream;
+use barrow_set_client::{MAX_WINDOW_BYTES, ObjectStream};
 use barrow_types::{ObjectInfo, SetId};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -23,16 +25,20 @@ const MIN_LIMITED_SIZE: u64 = 1 << 20;
 pub struct Transfers {
     /// One permit for each body, from the start of its read until the remote has answered.
     bodies: Semaphore,
+    /// One permit for each byte of a window, until its body has been sent.
+    memory: Arc<Semaphore>,
     /// This node's share of [`READS_PER_SET`].
     reads: Mutex<BTreeMap<SetId, Arc<Semaphore>>>,
 }
 
 impl Transfers {
     pub fn new(max_body_count: usize) -> Self {
-        Self { bodies: Semaphore::new(max_body_count), reads: Mutex::default() }
+        let memory_bytes = max_body_count.div_ceil(2) * MAX_WINDOW_BYTES;
+        let memory = Arc::new(Semaphore::new(memory_bytes));
+        Self { bodies: Semaphore::new(max_body_count), memory, reads: Mutex::default() }
     }
 
-    /// Waits for both limits, and reads the first window of `range`. The caller holds the permit while
+    /// Waits for all limits, and reads the first window of `range`. The caller holds the permit while
     /// it sends the stream.
     pub(super) async fn open_body(
         &self,
@@ -41,15 +47,18 @@ impl Transfers {
         range: Range<u64>,
         node_count: usize,
     ) -> Result<(ObjectStream, Option<SemaphorePermit<'_>>), StoreError> {
-        let is_limited = range.end - range.start >= MIN_LIMITED_SIZE;
+        let size = range.end - range.start;
         let read = key.set.read_for_copy(key.register, object, range);
-        if !is_limited {
+        if size < MIN_LIMITED_SIZE {
             return Ok((read.await?, None));
         }
         let create_limit = || Arc::new(Semaphore::new(READS_PER_SET.div_ceil(node_count)));
         let reads = self.reads.lock().entry(key.set.id).or_insert_with(create_limit).clone();
         let _read_permit = reads.acquire().await;
         let body_permit = self.bodies.acquire().await.ok();
-        Ok((read.await?, body_permit))
+        let window_bytes = size.min(MAX_WINDOW_BYTES as u64) as u32;
+        let memory = self.memory.clone().acquire_many_owned(window_bytes).await;
+        let hold_memory = move |_: &_| _ = &memory;
+        Ok((read.await?.inspect(hold_memory).boxed(), body_permit))
     }
 }

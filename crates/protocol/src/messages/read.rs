@@ -76,3 +76,16 @@ impl StreamCall for ReadShard {
     const METHOD: &str = "read.shard";
     const ALLOWS_CATCHING_UP: bool = true;
 }
+
+/// [`ReadShard`] in [`IoClass::Replication`].
+#[derive(Serialize, Deserialize)]
+pub struct ReadShardForCopy {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    pub range: Range<u64>,
+}
+
+impl StreamCall for ReadShardForCopy {
+    const METHOD: &str = "read.shard_for_copy";
+    const ALLOWS_CATCHING_UP: bool = true;
+}

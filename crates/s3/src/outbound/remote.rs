@@ -349,7 +349,10 @@ impl Remote for HttpRemote {
             });
         }
         let mut request = create_request(Method::POST, key).with_query("uploadId", upload_id);
-        if let Some((checksum_type @ ChecksumType::FullObject, checksum)) = &object.checksum {
+        // MinIO computes no checksum of empty parts, and would refuse any.
+        if let Some((checksum_type @ ChecksumType::FullObject, checksum)) = &object.checksum
+            && object.size > 0
+        {
             request = add_checksum(request, Some(checksum))
                 .with_header(TYPE_HEADER, get_type_name(*checksum_type));
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_disk_types::{DiskError, IoClass};
 use barrow_protocol::envelope::{DiskOutcome, Rejection};
-use barrow_protocol::messages::ReadShard;
+use barrow_protocol::messages::{ReadShard, ReadShardForCopy};
 use barrow_rpc::Stream;
 use barrow_types::MemberIndex;
 use barrow_types::encoding::decode_value;
@@ -28,8 +28,12 @@ impl SetClient {
     ) -> Result<Bytes, CallError> {
         let Window { upload, part, .. } = window.clone();
         let shard_index = part.version.get_shard_index(member);
-        let call = ReadShard { upload, part, range: window.get_shard_range(), class };
-        let stream = self.open_stream(member, call, &[]).await?;
+        let range = window.get_shard_range();
+        let stream = if class == IoClass::Replication {
+            self.open_stream(member, ReadShardForCopy { upload, part, range }, &[]).await?
+        } else {
+            self.open_stream(member, ReadShard { upload, part, range, class }, &[]).await?
+        };
         let blocks = self.receive_disk_outcome(member, stream).await?;
 
         let name = if blocks.len() != window.get_shard_length() {
