@@ -23,6 +23,7 @@ use barrow_types::{
     ChecksumAlgorithm, ChecksumType, PartNumber, RegisterId, UploadId, mark_rare_branch,
 };
 use futures::FutureExt;
+use futures::future::try_join;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until};
 
@@ -64,7 +65,7 @@ pub trait BodySource: Send {
         self.get_start_signal().initialized()
     }
 
-    /// Runs first under each permit, because a right can end while the request waits.
+    /// Runs under each permit, because a right can end while the request waits.
     async fn authorize_request(&mut self) -> Result<(), StoreError>;
 
     /// Runs under each permit, once the bucket or the upload is known to exist.
@@ -183,8 +184,11 @@ async fn run_write<W: BodyWrite>(
     permit: &Arc<Permit>,
     source: &mut dyn BodySource,
 ) -> Result<W::Output, StoreError> {
-    source.authorize_request().await?;
-    source.prepare_body(write.open_target().await?).await?;
+    // A request without the right must not learn whether its target exists.
+    let set = write.get_set().clone();
+    let checks = try_join(source.authorize_request(), write.open_target().map(Ok));
+    let ((), checksum) = Box::pin(set.combine_calls(checks)).await?;
+    source.prepare_body(checksum?).await?;
     if source.has_started() {
         permit.remove_delay_limit();
     }

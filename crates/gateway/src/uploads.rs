@@ -13,6 +13,7 @@ use barrow_types::{
     ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, UploadId,
     mark_rare_branch,
 };
+use futures::TryFutureExt;
 use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
@@ -71,8 +72,8 @@ impl BodyWrite for PartWrite<'_> {
                 key.set.write_part(key.get_upload_ref(id), request, permit, body).await?;
             loop {
                 // An epoch that begins after this read takes its inventory after the part has won.
-                gateway.wait_until_open(key, id).await?;
-                if let Some(part) = attempt.confirm_winner().await? {
+                let check_upload = gateway.wait_until_open(key, id).map_ok(drop);
+                if let Some(part) = attempt.confirm_winner(check_upload).await? {
                     return Ok(part);
                 }
             }

@@ -42,6 +42,15 @@ pub trait StreamCall: Message {
     const ALLOWS_CATCHING_UP: bool = false;
 }
 
+/// Several encoded requests to one disk, which run concurrently. The reply has their encoded replies,
+/// in the same order.
+#[derive(Serialize, Deserialize)]
+pub struct CombinedCalls(pub Vec<Bytes>);
+
+impl CombinedCalls {
+    pub const METHOD: &str = "combined";
+}
+
 /// The disk that a message is meant for. A node executes it only on the disk in that position and
 /// generation, so a sender with a wrong map or a retired set cannot change another set's data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `client` | The handle, and single calls to members, whose replies feed `health` |
+//! | `combined_calls` | One message for several calls to a disk |
 //! | `clock` | The time by the clocks of the members |
 //! | `register` | Linearizable reads and changes of a register |
 //! | `versions` | The registers of noncurrent versions |
@@ -21,6 +22,7 @@
 mod client;
 mod clock;
 mod cluster;
+mod combined_calls;
 mod coordinator;
 mod counted_time;
 mod directories;

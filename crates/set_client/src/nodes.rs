@@ -38,10 +38,10 @@ impl NodeClient {
         request: Bytes,
         timeout: Duration,
     ) -> impl Future<Output = Result<T, CallError>> + Send + use<T> {
-        let reply = tokio::time::timeout(timeout, self.transport.call(node, request));
+        let reply = tokio::time::timeout(timeout, self.send_or_combine(node, request));
         let (liveness, sent_at) = (self.liveness.clone(), Instant::now());
         async move {
-            let result = reply.await.map_err(|_| CallError::Timeout).and_then(|reply| Ok(reply?));
+            let result = reply.await.unwrap_or(Err(CallError::Timeout));
             let bytes = result.inspect_err(|_| liveness.record_failure(node, sent_at))?;
             liveness.record_reply(node);
             Ok(decode_value::<Response<T>>("reply", &bytes)??)

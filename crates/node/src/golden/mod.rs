@@ -13,7 +13,7 @@ use barrow_disk::{
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
-    AddressEpochs, DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall,
+    AddressEpochs, CombinedCalls, DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall,
     encode_request,
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
@@ -129,6 +129,8 @@ impl RouteTable for Digests {
 fn formats_match_the_golden_file() {
     let mut digests = Digests::default();
     add_routes(&mut digests);
+    digests.add_request::<CombinedCalls>(CombinedCalls::METHOD, ADDRESS);
+    digests.add_reply::<Vec<Bytes>>(CombinedCalls::METHOD);
     digests.add_frame::<Response<DiskOutcome<()>>>("reply envelope");
     let epochs = AddressEpochs { set: 300, member: 4 };
     let moved_address = ADDRESS.map(|address| MemberAddress { epochs, ..address });

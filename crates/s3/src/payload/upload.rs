@@ -9,6 +9,8 @@ use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, VerifiedDigests};
 use barrow_types::ChecksumType;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::try_join;
 use tokio::sync::SetOnce;
 
 use super::{MAX_BUFFERED_SIZE, VerifiedBody};
@@ -16,6 +18,8 @@ use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::checksum::{BodyChecksum, get_names, parse_body_checksum};
 use crate::request::Request;
 use crate::revocation::KeyCheck;
+
+const UNAUTHORIZED_MESSAGE: &str = "a request is authorized before its body is read";
 
 pub(crate) struct UploadSource<'a> {
     request: &'a Request,
@@ -95,17 +99,19 @@ impl Body for UploadSource<'_> {
     }
 
     async fn finish(&mut self) -> Result<VerifiedDigests, BodyError> {
-        let digests = self
-            .body
-            .verify_digests()
-            .await
-            .map_err(|failure| self.body.retain_failure(failure))?;
-        self.repeat_key_check().await.map(|()| digests)
+        let key_check = self.key_check.as_mut().expect(UNAUTHORIZED_MESSAGE);
+        let result = async {
+            // From here on the client cannot prolong the request, so the check need not await the hashes.
+            self.body.read_trailer().await?;
+            let check = key_check.repeat_before_write().map(Ok);
+            let (digests, checked) = try_join(self.body.verify_digests(), check).await?;
+            checked.map(|()| digests)
+        };
+        result.await.map_err(|failure| self.body.retain_failure(failure))
     }
 
     async fn repeat_key_check(&mut self) -> Result<(), BodyError> {
-        let key_check =
-            self.key_check.as_mut().expect("a request is authorized before its body is read");
+        let key_check = self.key_check.as_mut().expect(UNAUTHORIZED_MESSAGE);
         key_check.repeat_before_write().await.map_err(|failure| self.body.retain_failure(failure))
     }
 }

@@ -116,6 +116,7 @@ impl VerifiedBody {
         let mut content = Vec::new();
         while self.declared_length.unwrap_or(self.received_length) <= max_size {
             let Some(chunk) = self.read_and_hash_chunk().await? else {
+                self.read_trailer().await?;
                 return Ok(Some((content.into(), self.verify_digests().await?.crc64)));
             };
             content.extend_from_slice(&chunk);
@@ -143,7 +144,8 @@ impl VerifiedBody {
         Ok(chunk)
     }
 
-    pub(super) async fn verify_digests(&mut self) -> Result<VerifiedDigests> {
+    /// Receives what follows the last chunk.
+    pub(super) async fn read_trailer(&mut self) -> Result<()> {
         extend_deadline(REQUEST_TIMEOUT);
         let actual = self.received_length;
         if let Some(length) = self.declared_length.filter(|&length| length != actual) {
@@ -151,7 +153,11 @@ impl VerifiedBody {
             return Err(ErrorCode::IncompleteBody.with_message(message));
         }
         // The caller may have stopped at the declared length, ahead of the trailer.
-        self.read_and_hash_chunk().await?;
+        self.read_and_hash_chunk().await.map(drop)
+    }
+
+    /// The caller has awaited [`Self::read_trailer`].
+    pub(super) async fn verify_digests(&mut self) -> Result<VerifiedDigests> {
         let trailer = match &mut self.source {
             Source::Client(reader) => reader.finish()?,
             Source::Stream(_) => None,

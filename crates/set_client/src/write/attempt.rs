@@ -14,6 +14,8 @@ use barrow_protocol::versions::{
 };
 use barrow_types::version::Feature;
 use barrow_types::{EncodedPartFields, MemberSet, PartFields, PartInfo, PartVersion, UploadRef};
+use futures::TryFutureExt;
+use futures::future::try_join;
 use metrics::counter;
 
 use super::body::{Body, VerifiedDigests, report_memory_error};
@@ -32,7 +34,7 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl SetClient {
     /// Stores `body` as a new attempt, and returns once 9 members have it and its vote. The caller
-    /// checks the upload's state before, and before each [`StoredAttempt::confirm_winner`].
+    /// checks the upload's state before, and gives that check to each [`StoredAttempt::confirm_winner`].
     pub async fn write_part(
         &self,
         upload: UploadRef,
@@ -46,9 +48,9 @@ impl SetClient {
         fanout.confirm_permit(permit)?;
         let is_replacement = !is_first(fanout.states.target.version);
         let encoder = self.send_chunks(&mut fanout, body).await?;
-        let at_body_end =
-            fanout.run_alongside(self.read_part_inventories(upload, number)).await??;
-        let (part, segments) = self.finish_body(&mut fanout, body, encoder).await?;
+        let reads = try_join(self.read_part_inventories(upload, number), body.finish().err_into());
+        let (at_body_end, digests) = fanout.run_alongside(self.combine_calls(reads)).await??;
+        let (part, segments) = self.finish_encoding(&mut fanout, body, digests, encoder).await?;
         let mut ordering = AttemptOrdering {
             set: self.clone(),
             target: fanout.states.target,
@@ -103,7 +105,8 @@ impl SetClient {
             fanout
         };
         let encoder = self.send_chunks(&mut fanout, body).await?;
-        let (info, segments) = self.finish_body(&mut fanout, body, encoder).await?;
+        let digests = fanout.run_alongside(body.finish()).await??;
+        let (info, segments) = self.finish_encoding(&mut fanout, body, digests, encoder).await?;
         fanout.queue_frames(Command::StageAndCommit(info.clone()), segments);
         let Commit { receipts, pending, hint_trigger } = finish_commit(fanout).await?;
         Ok((ResolvedPart::new(info, receipts.members, pending), hint_trigger))
@@ -191,17 +194,16 @@ impl SetClient {
         Ok(encoder)
     }
 
-    /// Verifies `body`, and returns the last segments, which go with the next command.
-    async fn finish_body(
+    /// Returns the last segments of the verified `body`, which go with the next command.
+    async fn finish_encoding(
         &self,
         fanout: &mut Fanout,
         body: &mut dyn Body,
+        VerifiedDigests { md5, checksum, crc64 }: VerifiedDigests,
         encoder: PartEncoder,
     ) -> Result<(PartInfo, ShardSegments), StoreError> {
         let ShardTarget { number, version, signed_at, .. } = fanout.states.target;
         let size = body.get_length();
-        let VerifiedDigests { md5, checksum, crc64 } =
-            fanout.run_alongside(body.finish()).await??;
         let (segments, data_crc) = encoder.finish_with_crc();
         if !data_crc.matches_body(crc64) {
             return Err(report_memory_error());

@@ -20,7 +20,7 @@
 //!   that the attempt has won. It refuses if under 9 of the disks that committed are still in the
 //!   same start.
 //! - **Acknowledge.** The gateway reads the key's register, which must show the upload open, and
-//!   then the part's inventories. If other content has overtaken the attempt, it stores a higher
+//!   the part's inventories. If other content has overtaken the attempt, it stores a higher
 //!   marker and repeats this step, or refuses the request.
 //!
 //! A request that fails before Commit is sent never takes effect, and gets 503, 507 or a 4xx. A

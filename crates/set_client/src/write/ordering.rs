@@ -1,5 +1,6 @@
 //! Orders an attempt among the others of its part, by the rules of [`barrow_protocol::versions`].
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use barrow_protocol::versions::{
     build_version_above, compare_with_overlaps, has_other_content, is_first, rank_attempt,
 };
 use barrow_types::{PartInfo, PartVersion, WRITE_QUORUM, mark_rare_branch};
+use futures::future::{Either, poll_immediate, select};
 use tokio::time::{Instant, sleep};
 
 use super::resolve::Inventories;
@@ -127,6 +129,34 @@ impl AttemptOrdering {
         })
     }
 
+    /// Reads the inventories beside `check`. The result is that of a read which has ended last.
+    async fn read_final_inventories(
+        &self,
+        check: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<Inventories, StoreError> {
+        let mut requested_at = Instant::now();
+        let (check, read) = (pin!(check), pin!(self.read_inventories()));
+        let inventories = match self.set.combine_calls(select(check, read)).await {
+            Either::Left((checked, read)) => {
+                checked?;
+                read.await?
+            }
+            // The replies that have ended the read may also end the check.
+            Either::Right((inventories, mut check)) => match poll_immediate(&mut check).await {
+                Some(checked) => checked.and(inventories)?,
+                None => {
+                    check.await?;
+                    requested_at = Instant::now();
+                    self.read_inventories().await?
+                }
+            },
+        };
+        match requested_at.elapsed() > MAX_INVENTORY_AGE {
+            true => self.read_inventories().await,
+            false => Ok(inventories),
+        }
+    }
+
     async fn read_inventories(&self) -> Result<Inventories, StoreError> {
         self.set.read_part_inventories(self.target.upload, self.part.number).await
     }
@@ -143,14 +173,14 @@ pub struct StoredAttempt {
 
 impl StoredAttempt {
     /// Returns the part if it is the winner, which must be the last step before its acknowledgement.
-    /// Otherwise it stores a higher marker and returns `None`, and the caller repeats its own checks.
-    pub async fn confirm_winner(&mut self) -> Result<Option<PartInfo>, StoreError> {
+    /// Otherwise it stores a higher marker and returns `None`, and the caller repeats the call. Neither
+    /// happens before `check_upload` has succeeded.
+    pub async fn confirm_winner(
+        &mut self,
+        check_upload: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<Option<PartInfo>, StoreError> {
         let Self { ordering, marker, commits, retry } = self;
-        let requested_at = Instant::now();
-        let mut inventories = ordering.read_inventories().await?;
-        if requested_at.elapsed() > MAX_INVENTORY_AGE {
-            inventories = ordering.read_inventories().await?;
-        }
+        let inventories = Box::pin(ordering.read_final_inventories(check_upload)).await?;
         let (signing_time, counter) = (ordering.signing_time, ordering.highest_known.counter);
         match rank_attempt(marker, signing_time, counter, &inventories.list_replies()) {
             Rank::Highest => Ok(Some(ordering.part.clone())),
