@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use barrow_maintenance::MaintainedReplica;
-use barrow_protocol::envelope::{CombinedCalls, DiskCall, Envelope, NodeCall, Rejection, Response, StreamCall};
+use barrow_protocol::envelope::{
+    CombinedCalls, DiskCall, Envelope, NodeCall, Rejection, Response, StreamCall,
+};
 use barrow_replica::{DiskHandler, NodeHandler, Replica, StreamHandler};
 use barrow_rpc::{Service, Stream};
 use barrow_types::encoding::encode_value;

@@ -24,7 +24,7 @@ pub struct SetLoad {
     /// The live members and the slow ones, without the full disk of a set that has space.
     pub writable_disk_count: usize,
     pub uploads: UploadCounts,
-    /// The member that `uploads` comes from. Gateways use the first live one, so they agree on it.
+    /// The member that orders simultaneous reservations. Gateways use the first live one, so they agree.
     pub counting_member: MemberIndex,
     /// `None` if the set has written only a few parts since its nodes started.
     pub bytes_per_second: Option<u64>,

@@ -8,11 +8,9 @@ use barrow_protocol::messages::UploadCounts;
 use barrow_types::RegisterId;
 use tokio::time::Instant;
 
-/// An upload without a shard for this long is idle. On an overloaded set, its parts wait for almost
-/// the default queue timeout.
+/// An upload without a reservation or a shard for this long is idle. On an overloaded set, its parts
+/// wait for almost the default queue timeout.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
-/// A reservation without any shard ends sooner, because its Create may have failed.
-const RESERVATION_LIFETIME: Duration = Duration::from_secs(15);
 /// A gateway compares fresh counts with a queue that it has measured earlier, so an upload stays
 /// reserved for this long after its first shard.
 const START_DURATION: Duration = Duration::from_secs(2);
@@ -98,10 +96,7 @@ impl ActiveUploads {
 
     fn remove_idle_uploads(&mut self) {
         let now = Instant::now();
-        self.uploads.retain(|_, upload| {
-            now < upload.last_activity
-                + upload.first_shard.map_or(RESERVATION_LIFETIME, |_| IDLE_TIMEOUT)
-        });
+        self.uploads.retain(|_, upload| now < upload.last_activity + IDLE_TIMEOUT);
     }
 
     pub fn is_rate_recent(&self) -> bool {
@@ -143,9 +138,11 @@ mod tests {
         assert_eq!(counts, UploadCounts { active_count: 3, reserved_count: 1 });
         assert_eq!(active.count_uploads([receiving].into()), counts);
 
-        tokio::time::advance(RESERVATION_LIFETIME).await;
+        tokio::time::advance(IDLE_TIMEOUT - 2 * START_DURATION).await;
+        assert_eq!(active.count_uploads(BTreeSet::new()).active_count, 2);
+        tokio::time::advance(START_DURATION).await;
         assert_eq!(active.count_uploads(BTreeSet::new()).active_count, 1);
-        tokio::time::advance(IDLE_TIMEOUT).await;
+        tokio::time::advance(START_DURATION).await;
         let counts = active.count_uploads([receiving].into());
         assert_eq!(counts, UploadCounts { active_count: 1, reserved_count: 0 });
     }

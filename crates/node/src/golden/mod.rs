@@ -13,8 +13,8 @@ use barrow_disk::{
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::{
-    AddressEpochs, CombinedCalls, DiskCall, DiskOutcome, MemberAddress, Message, NodeCall, Response, StreamCall,
-    encode_request,
+    AddressEpochs, CombinedCalls, DiskCall, DiskOutcome, MemberAddress, Message, NodeCall,
+    Response, StreamCall, encode_request,
 };
 use barrow_protocol::messages::{Command, DiskScan, ShardReply};
 use barrow_protocol::records::{

@@ -10,7 +10,7 @@ use super::listing::DiskScan;
 use crate::envelope::DiskCall;
 
 /// The keys of one set that are being uploaded, as one member sees them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UploadCounts {
     pub active_count: u32,
     /// Those of the active uploads that may not show in the disk's queue yet.

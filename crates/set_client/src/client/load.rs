@@ -15,13 +15,14 @@ fn combine_replies(
     slow: MemberSet,
 ) -> SetLoad {
     members.retain(|(_, _, report)| !report.load.is_stalled());
-    // Only the member that took a reservation counts it, until the upload's first shard leaves the queue.
-    members.sort_by_key(|&(member, load, _)| {
-        (Reverse(load.uploads.active_count), slow.contains(member), member)
-    });
-    let Some(&(counting_member, UploadLoad { uploads, .. }, _)) = members.first() else {
+    let candidates = members.iter().map(|&(member, ..)| member);
+    let Some(counting_member) = candidates.min_by_key(|&member| (slow.contains(member), member))
+    else {
         return SetLoad::default();
     };
+    // A member that has restarted counts too few, and one that has missed an upload's end too many.
+    let uploads =
+        compute_median(members.iter().map(|(_, load, _)| load.uploads)).unwrap_or_default();
     let backlogs = members.iter().map(|(.., report)| report.writes.delay);
     let mut spaces: Vec<_> = members.iter().map(|(.., it)| it.get_usable_space()).collect();
     spaces.sort_by_key(|space| space.available_bytes);
@@ -65,14 +66,17 @@ impl SetClient {
         max_active_count: u32,
     ) -> bool {
         let call = ReserveUpload { register, max_active_count };
-        match self.call_member(load.counting_member, &call).await {
-            Ok(reply) if reply.value.active_count > max_active_count => {
-                load.uploads = reply.value;
-                false
-            }
-            // The set can take the upload without that member.
-            _ => true,
+        // After an error, the set takes the upload without that member.
+        if let Ok(reply) = self.call_member(load.counting_member, &call).await
+            && reply.value.active_count > max_active_count
+        {
+            load.uploads = reply.value;
+            return false;
         }
+        // The next gateway asks another member if that one is late.
+        let others = !MemberSet::from_iter([load.counting_member]);
+        drop(self.call_members(others, &ReserveUpload { register, max_active_count: u32::MAX }));
+        true
     }
 }
 

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::Propose;
+use barrow_protocol::messages::{Propose, ReadUploadLoad};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Ownership};
 use barrow_types::{ObjectKey, RegisterId};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::status::Upload;
-use super::{create_upload_on, delay_calls, run_test_with_parameters};
+use super::{create_upload_on, delay_calls, run_test, run_test_with_parameters};
 use crate::checks::full_sets::{SPACE_CHECK_DELAY, fill_set};
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
@@ -92,6 +92,32 @@ fn keys_that_are_emptied_in_bulk_all_return_to_their_home() -> Result<()> {
         }
         records.retain(|record| matches!(record.get_ownership(), Ownership::Forwarded(_)));
         ensure!(records.is_empty(), "{} keys are still forwarded", records.len());
+        Ok(())
+    })
+}
+
+/// The uploads send no part, like the newest ones in a set's queue.
+#[test]
+fn waiting_uploads_spread_evenly_although_another_member_is_late_for_each_gateway() -> Result<()> {
+    run_test(1, &[(12, 3)], async |Workload { world, .. }| {
+        // Until then, some drives may be catching up.
+        sleep(Duration::from_mins(1)).await;
+        delay_calls(world, |sender, call| {
+            // In one set, two gateways in three miss the first member's reply, and one the second's too.
+            let address = call.address.filter(|_| call.method == ReadUploadLoad::METHOD)?;
+            let is_late = address.set.0 == 0 && address.member < sender.0 as usize % 3;
+            is_late.then_some(Duration::from_millis(500))
+        });
+        let mut upload_counts = [0; 3];
+        for index in 0..45 {
+            let node = world.get_endpoint(world.nodes[index % 12]).node;
+            let key = ObjectKey::new("masters", format!("master{index}"));
+            let id = create_upload_on(&node.gateway, &key).await?;
+            let home = node.cluster.get_map().get_set(RegisterId::for_key(&key));
+            upload_counts[id.get_set().unwrap_or(home).0 as usize] += 1;
+            sleep(Duration::from_millis(250)).await;
+        }
+        ensure!(upload_counts == [15; 3], "the sets have {upload_counts:?} uploads");
         Ok(())
     })
 }
