@@ -1,6 +1,7 @@
 //! Connects the scheduler to tasks, timers and metrics.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -19,7 +20,7 @@ use crate::scheduler::{Entry, Scheduler, Ticket};
 use crate::ticker::Ticker;
 use crate::{AdmissionStatus, Limits, Refusal, Request, SetGate, SetGrant, Waiter};
 
-/// How long a request that returns its permit waits before it asks its set again.
+/// How long a request that returns a permit for the second time waits before it asks its set again.
 const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
 
 /// The permits for request bodies of one node, and their queue. Clones share them.
@@ -46,6 +47,7 @@ pub struct Permit {
     /// The [`SetGrant::guard`], until the disks count the body.
     set_guard: Mutex<Option<Box<dyn Send + Sync>>>,
     has_sent_commit: AtomicBool,
+    has_returned: bool,
 }
 
 impl Admission {
@@ -84,6 +86,7 @@ impl Admission {
             delay_limit: Mutex::default(),
             set_guard: Mutex::default(),
             has_sent_commit: AtomicBool::new(false),
+            has_returned: false,
         };
         let set_grant = wait_for_set(entry.waiter);
         permit.wait_in_queue(entry, set_grant).await
@@ -192,12 +195,17 @@ impl Permit {
 
     /// Gives up the permit of a request that its set has failed, and waits for another until the
     /// request's original deadline. `set` differs from the first if the request has found its key elsewhere.
-    pub async fn return_to_queue(self, set: SetId, wait_for_set: SetGate) -> Result<Self, Refusal> {
+    pub async fn return_to_queue(
+        mut self,
+        set: SetId,
+        wait_for_set: SetGate,
+    ) -> Result<Self, Refusal> {
         counter!("barrow_admission_requeued_total").increment(1);
         let mut entry = self.remove_request().expect("the request has a permit");
         entry.request.set = set;
         let waiter = entry.waiter;
-        let set_grant = sleep(REQUEUE_BACKOFF).then(move |()| wait_for_set(waiter));
+        let backoff = REQUEUE_BACKOFF * u32::from(replace(&mut self.has_returned, true));
+        let set_grant = sleep(backoff).then(move |()| wait_for_set(waiter));
         self.wait_in_queue(entry, set_grant.boxed()).await
     }
 

@@ -35,10 +35,10 @@ async fn measure_waits(queue: &SetQueue, waiters: &[Waiter], report: DelayPredic
 
 #[tokio::test(start_paused = true)]
 async fn unused_grants_count_in_the_delay_until_they_expire() {
-    let waiters = [create_waiter(1, TIMEOUT); 10];
+    let waiters = [create_waiter(1, TIMEOUT); 8];
     let waits = measure_waits(&SetQueue::default(), &waiters, create_report(|_| 0)).await;
-    // Four bodies go earlier as probes, at growing intervals.
-    assert_eq!(waits, [0, 0, 0, 0, 0, 3, 8, 18, 38, 45]);
+    // Two bodies go earlier as probes.
+    assert_eq!(waits, [0, 0, 0, 0, 0, 20, 40, 45]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,20 +57,24 @@ async fn report_replaces_the_grant_of_its_body() {
 async fn long_delay_is_measured_again_by_one_body_that_the_disks_may_refuse() {
     let (queue, start) = (SetQueue::default(), Instant::now());
     let grant = queue.wait_for_grant(0, create_waiter(1, TIMEOUT), create_report(|_| 600)).await;
-    assert_eq!((grant, start.elapsed().as_millis()), (Some(TARGET_DELAY), 300));
+    assert_eq!((grant, start.elapsed().as_millis()), (Some(TARGET_DELAY), 0));
+    queue.wait_for_grant(1, create_waiter(1, TIMEOUT), create_report(|_| 600)).await;
+    assert_eq!(start.elapsed().as_millis(), 2000);
 }
 
 #[tokio::test(start_paused = true)]
 async fn upload_that_waits_for_a_slow_disk_does_not_block_others() {
-    let waiters = [1, 2].map(|nonce| create_waiter(nonce, TIMEOUT));
+    let waiters = [1, 1, 2].map(|nonce| create_waiter(nonce, TIMEOUT));
     let report = create_report(|nonce| if nonce == 1 { 600 } else { 0 });
-    assert_eq!(measure_waits(&SetQueue::default(), &waiters, report).await, [3, 0]);
+    assert_eq!(measure_waits(&SetQueue::default(), &waiters, report).await, [0, 20, 0]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn body_with_a_near_deadline_starts_at_a_longer_delay() {
-    let waiters = [TIMEOUT, Duration::from_secs(1)].map(|timeout| create_waiter(1, timeout));
-    assert_eq!(measure_waits(&SetQueue::default(), &waiters, create_report(|_| 7)).await, [4, 1]);
+    let waiters = [TIMEOUT, TIMEOUT, Duration::from_secs(1)].map(|it| create_waiter(1, it));
+    let waits = measure_waits(&SetQueue::default(), &waiters, create_report(|_| 6)).await;
+    // The first two go as probes.
+    assert_eq!(waits, [0, 21, 1]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -194,6 +194,7 @@ async fn run_write<W: BodyWrite>(
     }
     let body = source.get_body();
     let output = write.write_body(permit, body).await?;
+    write.get_set().report_stored_body();
     metrics::counter!("barrow_s3_stored_bytes_total").increment(body.get_length());
     Ok(output)
 }

@@ -26,9 +26,6 @@ const MIN_TARGET_DELAY: Duration = Duration::from_secs(1);
 const EQUAL_SHARE_PART_COUNT: u64 = 256;
 /// Without a grant or a report for this long, one body goes to measure the delay again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// After an idle time the interval doubles from this, because disks that have written nothing yet
-/// report a far too long delay.
-const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Uploads differ in their delay only if they wait for different slow disks, so few are tried.
 const MAX_SKIPPED_BODY_COUNT: usize = 32;
 /// The weight of the newest body in the moving average of sizes is one in this many.
@@ -50,8 +47,8 @@ pub(super) struct QueueState {
     granted: BTreeMap<TicketId, (u64, Instant)>,
     predict_delay: DelayPredictor,
     reported_at: Instant,
-    granted_at: Instant,
-    probe_interval: Duration,
+    /// When the latest report or grant will be [`PROBE_INTERVAL`] old.
+    probe_due_at: Instant,
     mean_body_bytes: u64,
     /// The uploads whose clients have a shorter timeout than their gateways know of.
     short_timeout_uploads: LruCache<UploadId, ()>,
@@ -68,19 +65,17 @@ impl QueueState {
             granted: BTreeMap::new(),
             predict_delay,
             reported_at: now,
-            granted_at: now,
-            probe_interval: FIRST_PROBE_INTERVAL,
+            probe_due_at: now,
             mean_body_bytes: 0,
             short_timeout_uploads: LruCache::sparse(MAX_TRACKED_UPLOADS),
         }
     }
 
-    /// If the queue has been idle, starts again from `last_known_delay`.
+    /// If the queue has been idle, starts again from `last_known_delay`. That may be outdated, so a
+    /// probe stays due.
     pub fn restart_if_idle(&mut self, last_known_delay: DelayPredictor, now: Instant) {
-        if self.waiting.is_empty() && now >= self.reported_at.max(self.granted_at) + PROBE_INTERVAL
-        {
-            self.record_report(last_known_delay, now);
-            self.probe_interval = FIRST_PROBE_INTERVAL;
+        if self.waiting.is_empty() && now >= self.probe_due_at {
+            (self.predict_delay, self.reported_at) = (last_known_delay, now);
         }
     }
 
@@ -115,6 +110,7 @@ impl QueueState {
 
     pub fn record_report(&mut self, predict_delay: DelayPredictor, now: Instant) {
         (self.predict_delay, self.reported_at) = (predict_delay, now);
+        self.probe_due_at = now + PROBE_INTERVAL;
     }
 
     /// Returns the bodies that may start now, each with the longest delay that its disks may confirm.
@@ -138,8 +134,7 @@ impl QueueState {
                 if self.estimate_delay(&waiter, granted_bytes, now) <= delay_limit {
                     grants.push((ticket, delay_limit.max(TARGET_DELAY) + CONFIRMATION_MARGIN));
                     self.planner.record_grant(&waiter, self.waiting.len() > 1);
-                } else if now >= self.reported_at.max(self.granted_at) + self.probe_interval {
-                    self.probe_interval = PROBE_INTERVAL.min(self.probe_interval * 2);
+                } else if now >= self.probe_due_at {
                     grants.push((ticket, delay_limit));
                 } else {
                     index += 1;
@@ -156,7 +151,7 @@ impl QueueState {
     fn record_grant(&mut self, ticket: TicketId, waiter: Waiter, now: Instant) {
         self.waiting.remove(&ticket);
         self.granted.insert(ticket, (waiter.get_cost_bytes(), now));
-        self.granted_at = now;
+        self.probe_due_at = now + PROBE_INTERVAL;
     }
 
     fn compute_target_delay(&self) -> Duration {

@@ -55,7 +55,7 @@ pub enum QueueOutcome {
     UnknownSet,
 }
 
-/// Withdraws a body, or reports that its disks now count it.
+/// Withdraws a body, or reports that its disks now count it. With an unknown ticket, it only reports.
 #[derive(Serialize, Deserialize)]
 pub struct FinishGrant {
     pub set: SetId,

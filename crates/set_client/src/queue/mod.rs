@@ -18,10 +18,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::client::SetClient;
+use crate::health::compute_median;
 use crate::health::selection::SetLoad;
 
 /// Below this write delay, the order of bodies does not matter.
 const MAX_BYPASS_DELAY: Limit<Duration> = Limit::new(Duration::from_millis(500), Duration::ZERO);
+/// Disks that have written nothing yet, or have just stalled, report a rate that is lower by far more.
+const MIN_REPORTED_SPEEDUP: u64 = 2;
 /// How often a body checks whether other calls have found that a quorum or a host has returned.
 const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,6 +43,15 @@ struct LocalBodies {
     queued_count: usize,
     /// Whether the latest body found a backlog at the disks, however long ago that was.
     has_seen_backlog: bool,
+    /// The median rate of the disks that the latest body found, in bytes per second.
+    reported_rate: Option<u64>,
+}
+
+impl LocalBodies {
+    fn record_load(&mut self, load: &SetLoad, upload: Option<UploadId>) {
+        self.has_seen_backlog = predict_delay(load, upload, 0) >= MAX_BYPASS_DELAY.get();
+        self.reported_rate = compute_median_rate(load);
+    }
 }
 
 /// One body, from its arrival until the disks count it. Dropping it tells the host.
@@ -74,8 +86,7 @@ impl Drop for Ticket {
             local.total_bytes -= waiter.size;
             local.queued_count -= usize::from(call.is_some());
             if let Some(load) = &load {
-                local.has_seen_backlog =
-                    predict_delay(load, waiter.upload, 0) >= MAX_BYPASS_DELAY.get();
+                local.record_load(load, waiter.upload);
             }
         }
         if let Some((host, ticket)) = *call {
@@ -105,6 +116,26 @@ impl SetClient {
                 return grant
                     .unwrap_or_else(|| Ticket::new(self, waiter, None).into_grant(TARGET_DELAY));
             }
+        }
+    }
+
+    /// Tells the queue if the disks, which have just stored a body, are much faster than they seemed when
+    /// it started. The queue would otherwise leave them idle until its next probe.
+    pub fn report_stored_body(&self) {
+        let load = self.get_load();
+        {
+            let mut local = self.queue.local.lock();
+            let min_rate =
+                local.reported_rate.map(|rate| rate.saturating_mul(MIN_REPORTED_SPEEDUP));
+            if min_rate.is_none() || compute_median_rate(&load) < min_rate {
+                return;
+            }
+            local.record_load(&load, None);
+        }
+        let is_silent = |&host: &NodeId| self.nodes.liveness.is_silent(host);
+        if let Some(host) = self.list_hosts().into_iter().find(|host| !is_silent(host)) {
+            let (ticket, load) = (self.environment.generate_u64(), Some(encode_load(load)));
+            drop(self.call_node(host, &FinishGrant { set: self.id, ticket, load }));
         }
     }
 
@@ -178,6 +209,10 @@ fn predict_delay(load: &SetLoad, upload: Option<UploadId>, added_bytes: u64) -> 
     // A PutObject has no upload yet, and any other stands in for it.
     let upload = upload.unwrap_or(UploadId { number: 0, nonce: 0 });
     load.predict_delay(upload, added_bytes / DATA_SHARD_COUNT as u64)
+}
+
+fn compute_median_rate(load: &SetLoad) -> Option<u64> {
+    compute_median((!load.health.failed).iter().map(|it| load.estimates[it].bytes_per_second))
 }
 
 fn encode_load(SetLoad { health, estimates, .. }: SetLoad) -> WriteLoad {
