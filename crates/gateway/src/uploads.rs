@@ -125,7 +125,8 @@ impl Gateway {
         let create = || async {
             let waits_for_space = Instant::now() < deadlines.retry
                 && deadlines.cancellation - Instant::now() > HEADROOM_ATTEMPT_TIMEOUT;
-            let space = SpaceRequirement { bytes: 0, waits_for_space, candidate: None };
+            let space =
+                SpaceRequirement { bytes: 0, waits_for_space, probes_speed: true, candidate: None };
             let result = self.place_and_change_key(key, space, add_upload).await;
             is_proposed.store(false, Relaxed);
             Ok(self.verify_storage_full(result, 0, WriteKind::NewUpload).await?.1?)

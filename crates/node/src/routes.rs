@@ -70,6 +70,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
 
     router.add_disk_call::<Replica, ReadUploadLoad>();
     router.add_disk_call::<Replica, ReserveUpload>();
+    router.add_disk_call::<Replica, ProbeWriteSpeed>();
     router.add_disk_call::<Replica, ScanClaims>();
 
     router.add_node_call::<ExchangeRetirements>();

@@ -28,6 +28,8 @@ pub struct SetLoad {
     pub counting_member: MemberIndex,
     /// `None` if the set has written only a few parts since its nodes started.
     pub bytes_per_second: Option<u64>,
+    /// How many times slower than its fastest disk an idle set has turned out to be, if it is much slower.
+    pub probed_slowdown: Option<u64>,
     /// Whether the set has written a part recently.
     pub is_rate_recent: bool,
     /// How long the median disk needs for the I/O that it has queued.

@@ -17,6 +17,7 @@ use crate::proposer_queues::ProposerQueues;
 use crate::read_limits::ReadLimits;
 use crate::shard_copy::FormerDisks;
 use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
+use crate::upload_load::SpeedProbe;
 
 /// How a replica tells repair what has happened to its files.
 pub trait RepairListener: Send + Sync + 'static {
@@ -47,6 +48,7 @@ pub struct Replica {
     pub repair_listener: Arc<dyn RepairListener>,
     pub backlog: Mutex<Backlog>,
     pub active_uploads: Mutex<ActiveUploads>,
+    pub speed_probe: SpeedProbe,
     pub activity: Activity,
     pub hedging: DiskHedging,
     /// The client shards that the disk is receiving.
@@ -79,6 +81,7 @@ impl Replica {
             epoch,
             backlog: Mutex::default(),
             active_uploads: Mutex::default(),
+            speed_probe: SpeedProbe::default(),
             activity: Activity::default(),
             hedging: DiskHedging::default(),
             incoming_shards: Mutex::default(),

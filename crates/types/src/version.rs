@@ -46,6 +46,8 @@ impl Feature {
     pub const FINDINGS_FILE: Self = Self { first_version: 5 };
     /// The message that selects the errno of injected faults.
     pub const FAULT_ERRNO: Self = Self { first_version: 5 };
+    /// An idle disk measures its speed for placement.
+    pub const SPEED_PROBE: Self = Self { first_version: 5 };
     /// One message may carry several calls to a disk.
     pub const COMBINED_CALLS: Self = Self { first_version: 5 };
     /// A member may move to another disk, which gives labels, addresses and start numbers an epoch.

@@ -3,6 +3,7 @@
 pub(crate) mod activity;
 pub(crate) mod opening;
 mod probe;
+mod speed_probe;
 pub(crate) mod temporary;
 pub(crate) mod uploads;
 pub(crate) mod write_meter;

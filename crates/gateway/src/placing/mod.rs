@@ -33,6 +33,8 @@ pub(crate) struct SpaceRequirement {
     pub bytes: u64,
     /// Whether to fail rather than use a set's headroom, while one that may have space is down.
     pub waits_for_space: bool,
+    /// Whether the upload may be so long that it is worth measuring the speed of an idle set.
+    pub probes_speed: bool,
     /// If present, the only set that is compared with the owner.
     pub candidate: Option<SetId>,
 }
@@ -101,7 +103,12 @@ impl Gateway {
                 result => return result,
             }
         }
-        let space = SpaceRequirement { bytes: size, waits_for_space: false, candidate };
+        let space = SpaceRequirement {
+            bytes: size,
+            waits_for_space: false,
+            probes_speed: false,
+            candidate,
+        };
         Box::pin(self.place_and_change_key(&key.name, space, change)).await
     }
 
@@ -161,7 +168,8 @@ impl Gateway {
         let sample = self.sample_sets(&owner.set, space).await;
         sample.check_unavailable_sets(space.waits_for_space)?;
         let is_other = |set: &SetClient| set.id != owner.set.id;
-        let Some(target) = sample.choose_set(home.register).await.filter(is_other) else {
+        let choice = sample.choose_set(home.register, space.probes_speed).await;
+        let Some(target) = choice.filter(is_other) else {
             return Ok(Placement::Stays(owner));
         };
 

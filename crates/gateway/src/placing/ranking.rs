@@ -98,11 +98,12 @@ impl<'a> Ranking<'a> {
         let rate = load.bytes_per_second.filter(|_| load.is_rate_recent || upload_count > 1.0);
         let is_slower = |&rate: &f64| rate < self.highest_rate * MIN_EQUAL_RATE_FRACTION;
         let rate = rate.map(|rate| rate as f64).filter(is_slower).unwrap_or(self.highest_rate);
+        let rate = rate.min(self.highest_rate / load.probed_slowdown.unwrap_or(1) as f64);
         let low_free_bytes =
             self.most_free_bytes.min(load.capacity_bytes as f64 * LOW_FREE_FRACTION);
         let space_factor = (load.free_bytes as f64 / low_free_bytes).min(1.0);
         let has_spare_bandwidth =
-            is_underused(load) && rate * MAX_SPARE_SLOWDOWN >= self.highest_rate;
+            is_underused(load) && rate * MAX_SPARE_SLOWDOWN > self.highest_rate;
         if has_spare_bandwidth
             && load.live_disk_count == SET_SIZE
             && space_factor >= MIN_SPARE_SPACE_FACTOR
@@ -130,6 +131,7 @@ mod tests {
         uploads: UploadCounts { active_count: 0, reserved_count: 0 },
         counting_member: 0,
         bytes_per_second: Some(1000),
+        probed_slowdown: None,
         is_rate_recent: true,
         backlog: Duration::ZERO,
         free_bytes: 500,
@@ -165,6 +167,13 @@ mod tests {
         let slow = SetLoad { bytes_per_second: Some(100), is_rate_recent: false, ..IDLE };
         assert_preferred(slow, create_busy_set(8, 1000));
         assert_preferred(create_busy_set(8, 1000), slow.with_reservations(1));
+    }
+
+    #[test]
+    fn idle_set_gets_uploads_in_proportion_to_its_probed_speed() {
+        let slow = SetLoad { probed_slowdown: Some(10), bytes_per_second: None, ..IDLE };
+        assert_preferred(create_busy_set(8, 1000), slow);
+        assert_preferred(slow, create_busy_set(10, 1000));
     }
 
     #[test]

@@ -47,8 +47,11 @@ impl Sample {
 
     /// Returns the best set, or `None` if none accepts uploads. That set counts the upload of
     /// `register` from now on, so that simultaneous requests do not all choose it.
-    pub async fn choose_set(self, register: RegisterId) -> Option<SetClient> {
+    ///
+    /// With `probes_speed`, it first checks whether that set has become slow while it was idle.
+    pub async fn choose_set(self, register: RegisterId, probes_speed: bool) -> Option<SetClient> {
         let Self { mut sets, mut loads } = self;
+        let mut needs_probe = vec![probes_speed && sets.len() > 1; sets.len()];
         // A refusal brings the set's new count, which a backoff would only outdate again.
         let mut retry =
             Retry::new(&sets.first()?.environment, "reserving a set", RESERVATION_TIMEOUT);
@@ -56,6 +59,10 @@ impl Sample {
             let ranking = Ranking::new(&loads);
             let best = ranking.find_best()?;
             let max_count = ranking.compute_max_upload_count(best);
+            if std::mem::take(&mut needs_probe[best]) {
+                loads[best].probed_slowdown = sets[best].probe_slowdown().await;
+                continue;
+            }
             if sets[best].reserve_upload(&mut loads[best], register, max_count).await
                 || retry.wait_for_delay(Duration::ZERO, StoreError::Contended).await.is_err()
             {

@@ -50,6 +50,18 @@ impl DiskCall for ReserveUpload {
     type Reply = UploadCounts;
 }
 
+/// Lets an idle disk measure how fast it writes. Concurrent calls share one measurement.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeWriteSpeed;
+
+impl DiskCall for ProbeWriteSpeed {
+    const METHOD: &str = "placement.probe_speed";
+    /// Long enough that a slow disk does not count as a node that answers late.
+    const TIMEOUT: Duration = Duration::from_secs(20);
+    /// Bytes per second, or `None` if the disk is writing shards or lacks ample space.
+    type Reply = Option<u64>;
+}
+
 /// Lists a page of the index rows with `prefix` from `start`, even while the disk catches up.
 #[derive(Serialize, Deserialize)]
 pub struct ScanClaims {

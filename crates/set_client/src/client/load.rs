@@ -1,14 +1,23 @@
 //! Measures the load of a set, and reserves a share of it for a new upload.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use barrow_disk_types::DiskReport;
 use barrow_protocol::load::SetLoad;
-use barrow_protocol::messages::{ReadUploadLoad, ReserveUpload, UploadLoad};
+use barrow_protocol::messages::{ProbeWriteSpeed, ReadUploadLoad, ReserveUpload, UploadLoad};
+use barrow_types::version::Feature;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
+use futures::StreamExt;
+use tokio::time::{Instant, timeout_at};
 
 use crate::client::SetClient;
 use crate::health::compute_median;
+
+/// How long a probe waits for half of the members, and then for a write quorum.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The probes of equal disks can differ by less than this factor.
+const MIN_PROBED_SLOWDOWN: u64 = 4;
 
 fn combine_replies(
     mut members: Vec<(MemberIndex, UploadLoad, DiskReport)>,
@@ -34,6 +43,7 @@ fn combine_replies(
         uploads,
         counting_member,
         bytes_per_second: compute_set_rate(members.iter().map(|(_, load, _)| load.write_rate)),
+        probed_slowdown: None,
         is_rate_recent: members.iter().any(|(_, load, _)| load.is_rate_recent),
         backlog: compute_median(backlogs).unwrap_or_default(),
         free_bytes: space.available_bytes.saturating_mul(READ_QUORUM as u64),
@@ -55,6 +65,30 @@ impl SetClient {
         let replies = self.poll_members(&ReadUploadLoad, |_| false).await;
         let members = replies.into_iter().map(|(member, it)| (member, it.value, it.report));
         combine_replies(members.collect(), self.get_health().slow)
+    }
+
+    /// Lets the members of an idle set measure their speed. Returns how many times slower the ninth
+    /// fastest is than the fastest, or `None` if that difference is small or unknown.
+    pub async fn probe_slowdown(&self) -> Option<u64> {
+        if !self.has_feature(Feature::SPEED_PROBE) {
+            return None;
+        }
+        let mut replies = self.call_members(MemberSet::ALL, &ProbeWriteSpeed);
+        let (mut rates, mut deadline) = (Vec::new(), Instant::now() + PROBE_TIMEOUT);
+        let mut slowdown = u64::MAX;
+        while slowdown >= MIN_PROBED_SLOWDOWN
+            && let Ok(Some((_, reply))) = timeout_at(deadline, replies.next()).await
+        {
+            let Ok(reply) = reply else { continue };
+            // A set that is writing has a measured rate.
+            rates.push(reply.value?.max(1));
+            rates.sort_by_key(|&rate| Reverse(rate));
+            if rates.len() == SET_SIZE / 2 {
+                deadline = Instant::now() + PROBE_TIMEOUT;
+            }
+            slowdown = rates.get(WRITE_QUORUM - 1).map_or(u64::MAX, |ninth| rates[0] / ninth);
+        }
+        (rates.len() >= SET_SIZE / 2 && slowdown >= MIN_PROBED_SLOWDOWN).then_some(slowdown)
     }
 
     /// Counts an upload of `register` as active, unless the set has over `max_active_count` by

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{Propose, ReadUploadLoad};
+use barrow_protocol::messages::{ProbeWriteSpeed, Propose, ReadUploadLoad};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Ownership};
 use barrow_types::{ObjectKey, RegisterId};
 use futures::future::try_join_all;
@@ -15,7 +15,7 @@ use super::{create_upload_on, delay_calls, run_test, run_test_with_parameters};
 use crate::checks::full_sets::{SPACE_CHECK_DELAY, fill_set};
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
-use crate::world::{FULL_DRIVE_FREE_BYTES, Parameters};
+use crate::world::{FULL_DRIVE_FREE_BYTES, Parameters, World};
 
 fn run_without_sweeps(test: impl AsyncFnOnce(&Workload<'_>) -> Result<()>) -> Result<()> {
     let delay_sweeps =
@@ -96,6 +96,19 @@ fn keys_that_are_emptied_in_bulk_all_return_to_their_home() -> Result<()> {
     })
 }
 
+/// Creates `count` uploads through all gateways in turn, and returns how many each of 3 sets has got.
+async fn create_uploads(world: &World, count: usize) -> Result<[usize; 3]> {
+    let mut upload_counts = [0; 3];
+    for index in 0..count {
+        let node = world.get_endpoint(world.nodes[index % world.nodes.len()]).node;
+        let key = ObjectKey::new("masters", format!("master{index}"));
+        let id = create_upload_on(&node.gateway, &key).await?;
+        let home = node.cluster.get_map().get_set(RegisterId::for_key(&key));
+        upload_counts[id.get_set().unwrap_or(home).0 as usize] += 1;
+    }
+    Ok(upload_counts)
+}
+
 /// The uploads send no part, like the newest ones in a set's queue.
 #[test]
 fn waiting_uploads_spread_evenly_although_another_member_is_late_for_each_gateway() -> Result<()> {
@@ -108,16 +121,25 @@ fn waiting_uploads_spread_evenly_although_another_member_is_late_for_each_gatewa
             let is_late = address.set.0 == 0 && address.member < sender.0 as usize % 3;
             is_late.then_some(Duration::from_millis(500))
         });
-        let mut upload_counts = [0; 3];
-        for index in 0..45 {
-            let node = world.get_endpoint(world.nodes[index % 12]).node;
-            let key = ObjectKey::new("masters", format!("master{index}"));
-            let id = create_upload_on(&node.gateway, &key).await?;
-            let home = node.cluster.get_map().get_set(RegisterId::for_key(&key));
-            upload_counts[id.get_set().unwrap_or(home).0 as usize] += 1;
-            sleep(Duration::from_millis(250)).await;
-        }
+        let upload_counts = create_uploads(world, 45).await?;
         ensure!(upload_counts == [15; 3], "the sets have {upload_counts:?} uploads");
+        Ok(())
+    })
+}
+
+#[test]
+fn idle_set_gets_no_upload_if_a_quorum_needs_a_disk_that_writes_slowly() -> Result<()> {
+    run_test(1, &[(12, 3)], async |Workload { world, .. }| {
+        // Until then, some drives may be catching up.
+        sleep(Duration::from_mins(1)).await;
+        delay_calls(world, |_, call| {
+            // Set 0 has 4 slow disks, and set 1 has 3.
+            let address = call.address.filter(|_| call.method == ProbeWriteSpeed::METHOD)?;
+            let is_slow = address.member < [4, 3, 0][address.set.0 as usize];
+            is_slow.then_some(Duration::from_secs(4))
+        });
+        let upload_counts = create_uploads(world, 24).await?;
+        ensure!(upload_counts == [0, 12, 12], "the sets have {upload_counts:?} uploads");
         Ok(())
     })
 }
