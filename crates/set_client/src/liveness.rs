@@ -10,12 +10,12 @@ use barrow_types::NodeId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared, pending};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::nodes::NodeClient;
 
-/// A watched node is probed after an interval of this length without a reply.
-const PROBE_DELAY: Duration = Duration::from_millis(250);
+/// A watched node is probed this long after its latest reply.
+const PROBE_DELAY: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -48,8 +48,9 @@ impl Liveness {
         self.0.lock().get(&node).is_some_and(|peer| peer.is_silent)
     }
 
-    fn has_replied_since(&self, node: NodeId, time: Instant) -> bool {
-        self.0.lock().get(&node).is_some_and(|peer| peer.replied_at > Some(time))
+    /// Returns the time of the latest reply of `node`, if that is after `time`.
+    fn find_reply_since(&self, node: NodeId, time: Instant) -> Option<Instant> {
+        self.0.lock().get(&node)?.replied_at.filter(|&replied_at| replied_at > time)
     }
 }
 
@@ -73,15 +74,16 @@ impl NodeClient {
     }
 
     async fn probe_until_silent(self, node: NodeId) {
+        let mut alive_at = Instant::now();
         loop {
-            let checked_at = Instant::now();
-            sleep(PROBE_DELAY).await;
-            if !self.liveness.has_replied_since(node, checked_at) {
+            sleep_until(alive_at + PROBE_DELAY).await;
+            if self.liveness.find_reply_since(node, alive_at).is_none() {
                 _ = timeout(PROBE_TIMEOUT, self.call_node(node, &GetGatewayLoad)).await;
             }
-            if !self.liveness.has_replied_since(node, checked_at) {
-                return self.liveness.record_failure(node, checked_at);
-            }
+            let Some(replied_at) = self.liveness.find_reply_since(node, alive_at) else {
+                return self.liveness.record_failure(node, alive_at);
+            };
+            alive_at = replied_at;
         }
     }
 }
