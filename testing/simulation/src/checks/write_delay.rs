@@ -16,8 +16,10 @@ use crate::model::Key;
 use crate::operations::upload::resumption::abandon_upload;
 use crate::workload::Workload;
 
-/// A disk has forgotten its earlier write rate after this time.
+/// A disk has forgotten its earlier write rate after this time, and as many commits at these intervals.
 const IDLE_TIME: Duration = Duration::from_secs(40);
+const TINY_PART_COUNT: usize = 3;
+const TINY_PART_INTERVAL: Duration = Duration::from_millis(500);
 /// At the rate of a tiny part, each shard of this one takes longer than the delay limit.
 const PART_SIZE: u64 = 128 << 20;
 /// Disks count a shard whose bytes have not arrived for longer than this.
@@ -28,12 +30,15 @@ pub async fn check_write_delay(workload: &Workload<'_>, key: &Key) -> Result<()>
     let (world, name) = (workload.world, key.name.clone());
     let Some(id) = abandon_upload(workload, key).await? else { return Ok(()) };
     sleep(IDLE_TIME).await;
-    let payload = Payload::generate_with_size(&world.random, 16);
-    let reply = workload.send_once(async move |connection| {
-        connection.upload_part(&name, (id, 1), 1, connection.open_body(payload, true)).await
-    });
-    if reply.await.result.is_err() {
-        return Ok(());
+    for _ in 0..TINY_PART_COUNT {
+        let (name, payload) = (name.clone(), Payload::generate_with_size(&world.random, 16));
+        let reply = workload.send_once(async move |connection| {
+            connection.upload_part(&name, (id, 1), 1, connection.open_body(payload, true)).await
+        });
+        if reply.await.result.is_err() {
+            return Ok(());
+        }
+        sleep(TINY_PART_INTERVAL).await;
     }
     let started_count = Arc::new(AtomicUsize::new(0));
     let requests = (1..).zip(world.list_installed_nodes()).map(|(number, &node)| {
