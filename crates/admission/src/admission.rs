@@ -230,6 +230,11 @@ impl Permit {
                 set_grant.as_mut().await;
                 admission.change_scheduler(|it| it.record_set_grant(ticket, Instant::now()));
             }
+            // This wait can take minutes, and the set must not keep its disks free for the body meanwhile.
+            if admission.state.lock().scheduler.is_slow_waiter(ticket, Instant::now()) {
+                set_grant.as_mut().output_mut().expect("the set has granted it").guard =
+                    Box::new(());
+            }
             admission.ticker.run_ticks(|| admission.review_permits()).await
         };
         let decision = tokio::select! {

@@ -232,6 +232,12 @@ impl Scheduler {
         }
     }
 
+    /// Returns whether `ticket` still waits, and the latest body of its sender was slow.
+    pub(crate) fn is_slow_waiter(&self, ticket: Ticket, now: Instant) -> bool {
+        let entry = self.waiting.get(&ticket);
+        entry.is_some_and(|entry| self.describe_waiter(entry, now).speed >= BodySpeed::Slow)
+    }
+
     /// Returns the number of requests that wait only because the node has no permit left.
     pub(crate) fn count_permit_waiters(&self, now: Instant) -> usize {
         if self.granted.len() < self.limits.permits {

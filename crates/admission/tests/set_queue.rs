@@ -3,8 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{DelayPredictor, SetQueue, TARGET_DELAY, Waiter};
-use barrow_types::UploadId;
+use barrow_admission::{
+    Admission, BodyOrigin, BodySpeed, DelayPredictor, Limits, Request, SetGate, SetGrant, SetQueue,
+    TARGET_DELAY, Waiter,
+};
+use barrow_types::{SetId, UploadId};
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -98,4 +102,35 @@ async fn capacity_is_noticed_while_bodies_time_out_in_quick_succession() {
     .await;
     // The deadline of body 10 is `ready_at`, and the next plan is due 100 ms later at most.
     assert_eq!((&starts[..10], &starts[13..]), (&[false; 10][..], &[true; 87][..]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn body_without_a_permit_keeps_its_grant_only_if_its_sender_is_not_slow() {
+    for (speed, expected_count) in [(BodySpeed::Fast, 1), (BodySpeed::Slow, 0)] {
+        let admission =
+            Admission::new(Limits { permits: 1, queue_limit: 8, queue_timeout: TIMEOUT });
+        let grant_token = Arc::new(());
+        let weak_token = Arc::downgrade(&grant_token);
+        let gate: SetGate = Arc::new(move |_| {
+            let guard = Box::new(weak_token.upgrade());
+            std::future::ready(SetGrant { delay_limit: TARGET_DELAY, guard }).boxed()
+        });
+        let origin = BodyOrigin::default();
+        origin.progress.set_speed(speed);
+        let request = Request {
+            set: SetId(0),
+            part: None,
+            attempt: 1,
+            timeout: None,
+            size: BODY_SIZE,
+            origin,
+        };
+        let permit = admission.acquire_permit(request.clone(), gate.clone()).await.unwrap();
+        permit.record_announcement();
+        // The scheduler then notes the speed of the running body.
+        sleep(Duration::from_secs(1)).await;
+        let mut waiting = Box::pin(admission.acquire_permit(request, gate));
+        assert!(futures::poll!(&mut waiting).is_pending());
+        assert_eq!(Arc::strong_count(&grant_token) - 1, expected_count, "{speed:?}");
+    }
 }
