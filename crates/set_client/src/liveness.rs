@@ -49,7 +49,7 @@ impl Liveness {
     }
 
     /// Returns the time of the latest reply of `node`, if that is after `time`.
-    fn find_reply_since(&self, node: NodeId, time: Instant) -> Option<Instant> {
+    pub fn find_reply_since(&self, node: NodeId, time: Instant) -> Option<Instant> {
         self.0.lock().get(&node)?.replied_at.filter(|&replied_at| replied_at > time)
     }
 }

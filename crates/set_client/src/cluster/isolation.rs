@@ -9,7 +9,7 @@ use barrow_types::{Membership, NodeId, READ_QUORUM};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Cluster;
 
@@ -26,14 +26,21 @@ impl Cluster {
         let is_in_set = |&node: &NodeId| set.get_disks().iter().any(|disk| disk.node == node);
         let nodes = self.list_present_nodes();
         let node_count = nodes.len();
+        // The calls of a busy node make probes unnecessary.
+        let window_start = Instant::now() - STEP_DURATION;
+        let has_replied =
+            |&node: &NodeId| self.nodes.liveness.find_reply_since(node, window_start).is_some();
+        let mut reachable: BTreeSet<_> = nodes.iter().copied().filter(has_replied).collect();
+        if !is_isolated(&map, &self.get_membership(), node_count, &reachable) {
+            return false;
+        }
         let (set_nodes, other_nodes): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_in_set);
         let mut batches = [set_nodes, other_nodes].into_iter();
         // A node refuses the empty request, but any reply shows that it is reachable.
         let probe_node =
             |node| self.nodes.transport.call(node, Bytes::new()).map(move |reply| (node, reply));
 
-        let (mut probes, mut reachable) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut failed_nodes = Vec::new();
+        let (mut probes, mut failed_nodes) = (FuturesUnordered::new(), Vec::new());
         for _ in 0..STEP_COUNT {
             probes.extend(batches.next().into_iter().flatten().map(probe_node));
             if probes.is_empty() {
