@@ -26,6 +26,10 @@ use crate::health::selection::SetLoad;
 use crate::health::{SetHealth, compute_median};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// A member that has failed for long is asked less often, because every gateway asks it and each part
+/// tries it anyway. The interval is this fraction of the failure's age, and stays below [`RETENTION`].
+const FAILURE_AGE_DIVISOR: u32 = 16;
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 /// An observation is disregarded after this long, and an unhealthy disk is polled for this long
 /// after its set was last used.
 const RETENTION: Duration = Duration::from_secs(5);
@@ -95,9 +99,8 @@ pub struct SetObservations {
 impl SetObservations {
     fn compute_load(&mut self, now: Instant) -> SetLoad {
         self.used_at = Some(now);
-        let [slow, refusing, unresponsive] =
-            [Condition::Slow, Condition::Refusing, Condition::Unresponsive]
-                .map(|condition| self.find_members(condition, now));
+        let (slow, failed) =
+            (self.find_members(Condition::Slow, now), self.find_failed_members(now));
         let late = self.latencies.find_slow_members();
         let estimates = std::array::from_fn(|member| {
             let observation = &self.members[member];
@@ -108,11 +111,7 @@ impl SetObservations {
             };
             WriteEstimate { delay, ..observation.writes }
         });
-        SetLoad {
-            health: SetHealth { slow: slow | late, failed: refusing | unresponsive },
-            late,
-            estimates,
-        }
+        SetLoad { health: SetHealth { slow: slow | late, failed }, late, estimates }
     }
 
     /// Returns the members that are writing shards while a write quorum of the others is not.
@@ -121,6 +120,22 @@ impl SetObservations {
         let is_writing = |&member: &MemberIndex| self.members[member].is_writing();
         let writing: MemberSet = observed.iter().filter(is_writing).collect();
         if (observed - writing).len() >= WRITE_QUORUM { writing } else { MemberSet::EMPTY }
+    }
+
+    /// Returns how often to ask `member`, which has been unhealthy for `age`.
+    fn compute_poll_interval(&self, member: MemberIndex, age: Duration, now: Instant) -> Duration {
+        let failed = self.find_failed_members(now);
+        // Without a spare member, requests may soon wait for this one.
+        if failed.contains(member) && (!failed).len() > WRITE_QUORUM {
+            (age / FAILURE_AGE_DIVISOR).clamp(REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
+        } else {
+            REFRESH_INTERVAL
+        }
+    }
+
+    fn find_failed_members(&self, now: Instant) -> MemberSet {
+        self.find_members(Condition::Refusing, now)
+            | self.find_members(Condition::Unresponsive, now)
     }
 
     fn find_members(&self, condition: Condition, now: Instant) -> MemberSet {
@@ -178,9 +193,7 @@ impl SetClient {
     /// [`Self::check_known_quorum`], it does not count as a use of the set.
     pub(crate) fn has_failed_recently(&self) -> bool {
         let (observations, now) = (self.lock_observations(), Instant::now());
-        let failed = observations.find_members(Condition::Refusing, now)
-            | observations.find_members(Condition::Unresponsive, now);
-        (!failed).len() < WRITE_QUORUM
+        (!observations.find_failed_members(now)).len() < WRITE_QUORUM
             && observations.used_at.is_some_and(|time| now < time + RETENTION)
     }
 
@@ -375,8 +388,8 @@ impl SetClient {
 
     /// Asks `member` for reports until it is healthy or its set is no longer used.
     async fn poll_disk(self, member: MemberIndex) {
+        let started_at = Instant::now();
         loop {
-            let next_poll = sleep(REFRESH_INTERVAL);
             let sent_at = Instant::now();
             let result = self.call_member(member, &Ping).await;
             if let Err(CallError::Timeout | CallError::Rpc(RpcError::Congested)) = result {
@@ -392,7 +405,14 @@ impl SetClient {
                     return;
                 }
             }
-            next_poll.await;
+            let get_interval = || {
+                let now = Instant::now();
+                self.lock_observations().compute_poll_interval(member, now - started_at, now)
+            };
+            // The interval shrinks if the set loses another member meanwhile.
+            while sent_at.elapsed() < get_interval() {
+                sleep(REFRESH_INTERVAL.min(get_interval().saturating_sub(sent_at.elapsed()))).await;
+            }
         }
     }
 
@@ -406,6 +426,20 @@ mod tests {
     use barrow_disk_types::ServiceRate;
 
     use super::*;
+
+    #[test]
+    fn only_a_long_failure_in_a_set_with_a_spare_member_is_polled_less_often() {
+        let (mut observations, now) = (SetObservations::default(), Instant::now());
+        let mut get_interval = |member: MemberIndex, condition, age_seconds| {
+            observations.members[member] =
+                Observation { condition, observed_at: Some(now), ..Observation::default() };
+            observations.compute_poll_interval(member, Duration::from_secs(age_seconds), now)
+        };
+        assert_eq!(get_interval(0, Condition::Slow, 600), REFRESH_INTERVAL);
+        assert_eq!(get_interval(1, Condition::Refusing, 8), REFRESH_INTERVAL);
+        assert_eq!(get_interval(2, Condition::Unresponsive, 600), MAX_REFRESH_INTERVAL);
+        assert_eq!(get_interval(3, Condition::Refusing, 600), REFRESH_INTERVAL);
+    }
 
     #[test]
     fn members_are_rebuild_targets_only_while_a_quorum_is_not_writing() {
