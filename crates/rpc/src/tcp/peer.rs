@@ -26,8 +26,9 @@ use super::handshake::{Authenticator, HandshakeError};
 use super::stream::create_stream;
 use crate::{RpcError, Stream};
 
-/// A connection that was unused for this long is closed.
-pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
+/// A connection that was unused for this long is closed. The number of streams to a peer varies by
+/// chance, and each of its peaks that are further apart opens connections again.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 const PROBE_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Peer {
