@@ -1,6 +1,6 @@
 //! Measures how fast an idle device writes, so that placement need not find that out with a master.
 //!
-//! The probe writes growing files until their size dominates their time. It thus takes a healthy hard
+//! The probe appends growing blocks to a file until their size dominates their time. It thus takes a healthy hard
 //! disk about 0.25 s, and adapts to any speed. The time of the smallest write is subtracted, because
 //! shards share their seeks and fsyncs.
 
@@ -22,38 +22,39 @@ const MAX_BYTES_PER_SECOND: f64 = MAX_WRITE_SIZE as f64 / MIN_TRANSFER_TIME.as_s
 impl Disk {
     /// Returns the bytes per second of a large write. The disk must have ample space.
     pub async fn probe_write_speed(&self) -> DiskResult<u64> {
-        let time_write =
-            |size| self.run_job(IoClass::Metadata, move |disk, it| Ok(disk.time_write(it, size)?));
-        Ok(find_write_speed(time_write).await? as u64)
-    }
-
-    fn time_write(&self, file_system: &dyn FileSystem, size: usize) -> io::Result<Duration> {
-        let (path, mut content) =
-            (self.0.temporary_files.generate_path(), AlignedBuffer::allocate(size));
-        content.fill(0xa5);
-        let result = file_system.open_file(&path, OpenMode::Create).and_then(|file| {
-            let started_at = Instant::now();
-            file.write_extent_at(&[&content], 0)?;
-            file.sync_data().map(|()| started_at.elapsed())
-        });
-        self.abandon_file(path, None);
-        result
+        self.run_job(IoClass::Metadata, |disk, file_system| {
+            let path = disk.0.temporary_files.generate_path();
+            let result = probe_file(file_system, &path);
+            disk.abandon_file(path, None);
+            Ok(result? as u64)
+        })
+        .await
     }
 }
 
+fn probe_file(file_system: &dyn FileSystem, path: &str) -> io::Result<f64> {
+    let (file, mut offset) = (file_system.open_file(path, OpenMode::Create)?, 0);
+    find_write_speed(|size| {
+        let mut content = AlignedBuffer::allocate(size);
+        content.fill(0xa5);
+        let started_at = Instant::now();
+        file.write_extent_at(&[&content], offset)?;
+        offset += size as u64;
+        file.sync_data().map(|()| started_at.elapsed())
+    })
+}
+
 /// `time_write` returns how long a durable write of the given size has taken.
-async fn find_write_speed<F: Future<Output = DiskResult<Duration>>>(
-    time_write: impl Fn(usize) -> F,
-) -> DiskResult<f64> {
+fn find_write_speed(mut time_write: impl FnMut(usize) -> io::Result<Duration>) -> io::Result<f64> {
     let (mut size, mut overhead) = (ALIGNMENT, Duration::MAX);
     while size <= MAX_WRITE_SIZE {
         let is_measurable = |time: Duration| {
             time.checked_sub(overhead).is_some_and(|it| it >= MIN_TRANSFER_TIME.max(overhead))
         };
-        let mut time = time_write(size).await?;
+        let mut time = time_write(size)?;
         // One slow write is a straggler, and two are a slow disk.
         if is_measurable(time) {
-            time = time.min(time_write(size).await?);
+            time = time.min(time_write(size)?);
         }
         if is_measurable(time) {
             return Ok(size as f64 / (time - overhead).as_secs_f64());
@@ -67,24 +68,20 @@ async fn find_write_speed<F: Future<Output = DiskResult<Duration>>>(
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-    use std::future::ready;
-
     use super::*;
 
-    #[tokio::test]
-    async fn speed_is_independent_of_the_latency_and_of_one_straggler() {
+    #[test]
+    fn speed_is_independent_of_the_latency_and_of_one_straggler() {
         for (bytes_per_second, latency_ms) in [(3e5, 0), (1e6, 30), (12e6, 30), (200e6, 100)] {
             for straggler_index in 0..8 {
-                let write_count = Cell::new(0);
+                let mut write_indexes = 0..;
                 let time_write = |size| {
-                    let is_straggler =
-                        write_count.replace(write_count.get() + 1) == straggler_index;
+                    let is_straggler = write_indexes.next() == Some(straggler_index);
                     let latency =
                         Duration::from_millis(latency_ms + 3000 * u64::from(is_straggler));
-                    ready(Ok(latency + Duration::from_secs_f64(size as f64 / bytes_per_second)))
+                    Ok(latency + Duration::from_secs_f64(size as f64 / bytes_per_second))
                 };
-                let speed = find_write_speed(time_write).await.unwrap();
+                let speed = find_write_speed(time_write).unwrap();
                 let ratio = speed / bytes_per_second.min(MAX_BYTES_PER_SECOND);
                 assert!((1.0..1.4).contains(&ratio), "{speed} instead of {bytes_per_second} B/s");
             }

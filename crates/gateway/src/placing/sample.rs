@@ -6,10 +6,11 @@ use barrow_protocol::StoreError;
 use barrow_protocol::load::{HEADROOM_FRACTION, SetLoad, compute_surplus_fraction};
 use barrow_set_client::{Retry, SetClient};
 use barrow_types::RegisterId;
+use futures::future::join_all;
 
 use super::ranking::Ranking;
 
-/// How long a request competes with others for the best set, before it takes one without reserving.
+/// How long a request competes with others for the best set, before it takes one whatever its count.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -49,25 +50,44 @@ impl Sample {
     /// `register` from now on, so that simultaneous requests do not all choose it.
     ///
     /// With `probes_speed`, it first checks whether that set has become slow while it was idle.
-    pub async fn choose_set(self, register: RegisterId, probes_speed: bool) -> Option<SetClient> {
-        let Self { mut sets, mut loads } = self;
-        let mut needs_probe = vec![probes_speed && sets.len() > 1; sets.len()];
+    pub async fn choose_set(
+        mut self,
+        register: RegisterId,
+        probes_speed: bool,
+    ) -> Option<SetClient> {
+        let mut unprobed = Vec::from_iter(0..self.sets.len());
+        unprobed.retain(|_| probes_speed && self.sets.len() > 1);
         // A refusal brings the set's new count, which a backoff would only outdate again.
         let mut retry =
-            Retry::new(&sets.first()?.environment, "reserving a set", RESERVATION_TIMEOUT);
+            Retry::new(&self.sets.first()?.environment, "reserving a set", RESERVATION_TIMEOUT);
+        let mut has_timed_out = false;
         loop {
-            let ranking = Ranking::new(&loads);
+            let ranking = Ranking::new(&self.loads);
             let best = ranking.find_best()?;
-            let max_count = ranking.compute_max_upload_count(best);
-            if std::mem::take(&mut needs_probe[best]) {
-                loads[best].probed_slowdown = sets[best].probe_slowdown().await;
-                continue;
-            }
-            if sets[best].reserve_upload(&mut loads[best], register, max_count).await
-                || retry.wait_for_delay(Duration::ZERO, StoreError::Contended).await.is_err()
+            let max_count =
+                if has_timed_out { u32::MAX } else { ranking.compute_max_upload_count(best) };
+            if unprobed.contains(&best) {
+                // The first choice usually stands. Otherwise probes in sequence would take too long.
+                let is_first = unprobed.len() == self.sets.len();
+                let indexes = unprobed.extract_if(.., |&mut index| index == best || !is_first);
+                let indexes = Vec::from_iter(indexes);
+                self.probe_sets(&indexes).await;
+            } else if self.sets[best]
+                .reserve_upload(&mut self.loads[best], register, max_count)
+                .await
             {
-                return Some(sets.swap_remove(best));
+                return Some(self.sets.swap_remove(best));
+            } else {
+                let waiting = retry.wait_for_delay(Duration::ZERO, StoreError::Contended);
+                has_timed_out = waiting.await.is_err();
             }
+        }
+    }
+
+    async fn probe_sets(&mut self, indexes: &[usize]) {
+        let probes = indexes.iter().map(|&index| self.sets[index].probe_slowdown());
+        for (&index, slowdown) in indexes.iter().zip(join_all(probes).await) {
+            self.loads[index].probed_slowdown = slowdown;
         }
     }
 }
