@@ -58,6 +58,19 @@ async fn report_replaces_the_grant_of_its_body() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn earlier_report_that_arrives_last_starts_no_further_body() {
+    let (queue, waiters) = (SetQueue::default(), [create_waiter(1, TIMEOUT); 6]);
+    let report_delays = async {
+        sleep(Duration::from_millis(10)).await;
+        (1..5).for_each(|ticket| queue.finish_ticket(ticket, Some(create_report(|_| 5))));
+        queue.finish_ticket(0, Some(create_report(|_| 1)));
+    };
+    let (waits, ()) =
+        tokio::join!(measure_waits(&queue, &waiters, create_report(|_| 0)), report_delays);
+    assert_eq!(waits, [0, 0, 0, 0, 0, 6]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_delay_is_measured_again_by_one_body_that_the_disks_may_refuse() {
     let (queue, start) = (SetQueue::default(), Instant::now());
     let grant = queue.wait_for_grant(0, create_waiter(1, TIMEOUT), create_report(|_| 600)).await;

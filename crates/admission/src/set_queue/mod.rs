@@ -96,10 +96,7 @@ impl SetQueue {
     pub fn finish_ticket(&self, ticket: u64, report: Option<DelayPredictor>) {
         self.change_state(|state| {
             state.withdraw_ticket(ticket);
-            state.queue.remove_grant(ticket);
-            if let Some(report) = report {
-                state.queue.record_report(report, Instant::now());
-            }
+            state.queue.finish_grant(ticket, report, Instant::now());
             state.publish_grants();
         });
     }

@@ -104,12 +104,17 @@ impl QueueState {
         }
     }
 
-    pub fn remove_grant(&mut self, ticket: TicketId) {
-        self.granted.remove(&ticket);
-    }
-
-    pub fn record_report(&mut self, predict_delay: DelayPredictor, now: Instant) {
-        (self.predict_delay, self.reported_at) = (predict_delay, now);
+    /// Ends the grant of `ticket`, if it has one, and adopts the `report` of its disks.
+    ///
+    /// Bodies that start together report in any order. So of those that were granted before the current
+    /// report arrived, only one with a longer delay replaces it.
+    pub fn finish_grant(&mut self, ticket: TicketId, report: Option<DelayPredictor>, now: Instant) {
+        let grant = self.granted.remove(&ticket);
+        let Some(report) = report else { return };
+        let is_concurrent = grant.is_some_and(|(_, granted_at)| granted_at < self.reported_at);
+        if !is_concurrent || report(None, 0) >= self.estimate_delay(None, 0, now) {
+            (self.predict_delay, self.reported_at) = (report, now);
+        }
         self.probe_due_at = now + PROBE_INTERVAL;
     }
 
@@ -131,7 +136,7 @@ impl QueueState {
             if let Some(&waiter) = self.waiting.get(&ticket) {
                 let delay_limit =
                     if self.hurried.contains(&ticket) { NEAR_DEADLINE_DELAY } else { target_delay };
-                if self.estimate_delay(&waiter, granted_bytes, now) <= delay_limit {
+                if self.estimate_delay(waiter.upload, granted_bytes, now) <= delay_limit {
                     grants.push((ticket, delay_limit.max(TARGET_DELAY) + CONFIRMATION_MARGIN));
                     self.planner.record_grant(&waiter, self.waiting.len() > 1);
                 } else if now >= self.probe_due_at {
@@ -164,9 +169,14 @@ impl QueueState {
     }
 
     /// The disks have worked since the report, and will also get `granted_bytes`.
-    fn estimate_delay(&self, waiter: &Waiter, granted_bytes: u64, now: Instant) -> Duration {
-        let worked_time = (self.predict_delay)(waiter.upload, 0).min(now - self.reported_at);
-        (self.predict_delay)(waiter.upload, granted_bytes).saturating_sub(worked_time)
+    fn estimate_delay(
+        &self,
+        upload: Option<UploadId>,
+        granted_bytes: u64,
+        now: Instant,
+    ) -> Duration {
+        let worked_time = (self.predict_delay)(upload, 0).min(now - self.reported_at);
+        (self.predict_delay)(upload, granted_bytes).saturating_sub(worked_time)
     }
 
     /// Orders the urgent bodies first, then PutObjects and the parts of the oldest uploads by their
