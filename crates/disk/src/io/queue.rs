@@ -223,7 +223,7 @@ impl<J> Queue<J> {
         if index != LARGE_READ_LANE {
             return LANE_WEIGHTS[index];
         }
-        LANE_WEIGHTS[index].min((self.lanes[index].jobs.len() as u64 + 1) * LARGE_READ_WEIGHT)
+        LANE_WEIGHTS[index].min((self.lanes[index].jobs.len() as u64 + 2) * LARGE_READ_WEIGHT)
     }
 
     /// Returns 2 if no transfer has finished in the time that a whole window takes, and otherwise
