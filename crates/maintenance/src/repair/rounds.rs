@@ -1,15 +1,17 @@
 //! Decides what a disk repairs next, and how much of it at once.
 
+use std::future::pending;
 use std::time::Duration;
 
 use barrow_protocol::messages::MissingHolders;
 use barrow_replica::RepairListener;
 use barrow_set_client::Worker;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::object::{ObjectRepair, Outcome};
 use super::pass::MAX_BACKLOG;
@@ -35,9 +37,25 @@ const BYTES_PER_PERMIT: u64 = 512 << 10;
 /// rebuilds. The others fill the group that the disk commits next.
 pub(super) const MAX_SHARDS_IN_FLIGHT: usize = 32;
 
+/// A regular round starts at the deadline of the previous one, whose last shards take seconds on a busy
+/// hard disk. The claims on those shards keep the two rounds apart.
 pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
     let worker = &replica.workers.register_worker("repair");
+    let (turn, shard_permits) = (&Semaphore::new(1), &Semaphore::new(MAX_SHARDS_IN_FLIGHT));
+    let overlap_count = if lane == Lane::Regular { 2 } else { 1 };
+    let run_loop = |_| run_rounds_in_turn(replica, lane, worker, turn, shard_permits);
+    join_all((0..overlap_count).map(run_loop)).await;
+}
+
+async fn run_rounds_in_turn(
+    replica: &MaintainedReplica,
+    lane: Lane,
+    worker: &Worker,
+    turn: &Semaphore,
+    shard_permits: &Semaphore,
+) {
     loop {
+        let mut turn = turn.acquire().await.ok();
         let tasks = wait_for_due_tasks(replica, worker, lane).await;
         let started_at = Instant::now();
         let scan = scan_live_members(replica).await;
@@ -45,12 +63,17 @@ pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
             check_urgent_objects(replica, &scan);
         }
         let deadline = started_at + ROUND_DURATION;
-        let shard_permits = Semaphore::new(MAX_SHARDS_IN_FLIGHT);
         let round = Round { replica, lane, scan: scan.into(), shard_permits, worker, deadline };
+        let release_turn = async {
+            sleep_until(deadline).await;
+            turn = None;
+            pending().await
+        };
         let task_count = tokio::select! {
             biased;
             task_count = round.run_tasks(tasks) => task_count,
             never = round.refresh_scan() => never,
+            never = release_turn => never,
         };
         let pause = match task_count {
             0 => (started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
@@ -123,7 +146,7 @@ pub struct Round<'a> {
     pub lane: Lane,
     pub scan: Mutex<SetScan>,
     /// Only the shards of large parts take one.
-    pub shard_permits: Semaphore,
+    pub shard_permits: &'a Semaphore,
     worker: &'a Worker,
     deadline: Instant,
 }
