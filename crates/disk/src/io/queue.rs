@@ -53,6 +53,7 @@ const LANE_WEIGHTS: [u64; 7] = [1, 56, 56, 56, 9, 2, 6];
 /// What each waiting large read adds to the weight of its lane: about as much as each of the shards
 /// that a saturated disk has queued.
 const LARGE_READ_WEIGHT: u64 = 2;
+const LARGE_READ_BASE_WEIGHT: u64 = 3;
 
 /// Identifies a job, and orders it in its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -223,7 +224,8 @@ impl<J> Queue<J> {
         if index != LARGE_READ_LANE {
             return LANE_WEIGHTS[index];
         }
-        LANE_WEIGHTS[index].min((self.lanes[index].jobs.len() as u64 + 2) * LARGE_READ_WEIGHT)
+        let waiting_count = self.lanes[index].jobs.len() as u64;
+        LANE_WEIGHTS[index].min(LARGE_READ_BASE_WEIGHT + waiting_count * LARGE_READ_WEIGHT)
     }
 
     /// Returns 2 if no transfer has finished in the time that a whole window takes, and otherwise
