@@ -384,7 +384,7 @@ def test_compare_lists_what_differs_and_queues_it_again(sites):
     source.put_object(Bucket=bucket, Key="before-the-rule", Body=b"old")
     assert "no replication rules" in sites.first.run_admin("compare", bucket).stdout
     put_rules(source, bucket, create_rule(bucket, markers="Enabled"))
-    for key in ["equal", "removed", "removed", "retagged", "unhidden"]:
+    for key in ["equal", "hidden", "removed", "removed", "retagged", "unhidden"]:
         source.put_object(Bucket=bucket, Key=key, Body=uuid.uuid4().bytes, Tagging="show=a")
     source.delete_object(Bucket=bucket, Key="unhidden")
     sites.wait_until_copied()
@@ -395,20 +395,25 @@ def test_compare_lists_what_differs_and_queues_it_again(sites):
     for entry in removed + listing["DeleteMarkers"]:
         target.delete_object(Bucket=bucket, Key=entry["Key"], VersionId=entry["VersionId"])
     target.delete_object_tagging(Bucket=bucket, Key="retagged")
+    target.delete_object(Bucket=bucket, Key="hidden")
     for options in [[], ["--requeue"]]:
         result = sites.first.run_admin("compare", bucket, "--json", *options)
         report = json.loads(result.stdout)
         assert (result.returncode, report["equal_count"], report["errors"]) == (2, 3, [])
         assert {it["key"]: it["difference"] for it in report["differences"]} == {
             "before-the-rule": "absent",
+            "hidden": "not current",
             "removed": "absent",
             "retagged": "tags",
             "unhidden": "delete marker",
         }
     sites.wait_until_copied()
     result = sites.first.run_admin("compare", bucket)
-    assert (result.returncode, result.stdout) == (0, "Copies: 7 equal, 0 pending, 0 different\n")
-    assert read_versions(target, bucket) == read_versions(source, bucket)
+    assert (result.returncode, result.stdout) == (0, "Copies: 8 equal, 0 pending, 0 different\n")
+    copies = [
+        it for it in read_versions(target, bucket) if it["key"] != "hidden" or it["is_latest"]
+    ]
+    assert copies == read_versions(source, bucket)
     with sites.break_link():
         result = sites.first.run_admin("compare", bucket)
         assert result.returncode == 2 and "the comparison has stopped" in result.stdout

@@ -111,7 +111,9 @@ class ReplicationRun(SteadyRun):
             arguments += f" --rate-limit-delay {options.warm_up}"
         deadline_s = options.warm_up + options.window + INGEST_MARGIN_S
         deadline_s += SCAN_DELAY_S * name.endswith("-backlog")
-        return f"{arguments} --clients 2 --parts 48-96 --deadline {deadline_s}"
+        # At the peak, few clients complete their masters soon enough for the copies to start.
+        client_count = 2 if name.startswith("peak") else 8
+        return f"{arguments} --clients {client_count} --parts 48-96 --deadline {deadline_s}"
 
     def add_rules(self, existing_status: str) -> None:
         queue = {"QueueArn": "arn:barrow:sqs::pipeline:webhook", "Events": ["s3:ObjectCreated:*"]}

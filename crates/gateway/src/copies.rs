@@ -2,7 +2,7 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, CopyResult, Destination, ExistingSelection, KeyRecord, WritePolicy,
+    ArchiveView, CopyReason, CopyResult, Destination, ExistingSelection, KeyRecord, WritePolicy,
 };
 use barrow_types::{ObjectKey, VersionId};
 
@@ -31,9 +31,10 @@ impl Gateway {
         key: &ObjectKey,
         id: VersionId,
         destination: &Destination,
+        reason: CopyReason,
     ) -> Result<(), StoreError> {
         let requeue = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
-            record.requeue_version(id, destination, &defer_delivery(policy.clone()), view)
+            record.requeue_version(id, destination, reason, &defer_delivery(policy.clone()), view)
         };
         Ok(self.change_version(key, Some(id), ChangeKind::Attributes, requeue).await??)
     }
@@ -58,8 +59,13 @@ impl Gateway {
                 && !version.copies.contains_key(selection.destination)
                 && selection.selects_version(&key.name.key, &version)
             {
-                self.requeue_version(&key.name, label.get_unique_id(), selection.destination)
-                    .await?;
+                self.requeue_version(
+                    &key.name,
+                    label.get_unique_id(),
+                    selection.destination,
+                    CopyReason::Comparison,
+                )
+                .await?;
             }
         }
         key.change_record(|record| record.finish_existing_scan(selection.destination, number)).await

@@ -1,7 +1,10 @@
 //! `barrow admin compare`: reads back the copy of every version that a bucket's rules select.
 
+use barrow_gateway::LocatedKey;
 use barrow_gateway::{ListEntry, ListRequest};
-use barrow_protocol::records::{Destination, ReplicationRule, Version, select_destinations};
+use barrow_protocol::records::{
+    CopyReason, Destination, ReplicationRule, Version, select_destinations,
+};
 use barrow_types::{Limit, ObjectKey};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -42,7 +45,7 @@ pub struct CopyDifference {
     pub key: String,
     pub version_id: String,
     pub remote: String,
-    /// `absent`, `delete marker`, or the name of the first property that differs.
+    /// `absent`, `not current`, `delete marker`, or the name of the first property that differs.
     pub difference: String,
 }
 
@@ -121,9 +124,15 @@ impl Delivery {
                     Some(_) => self.compare_object(&mut finder, version, destination).await?,
                     None => compare_marker(&finder, &versions).await?,
                 };
-                let Some(difference) = difference else {
-                    page.equal_count += 1;
-                    continue;
+                let (difference, reason) = match difference {
+                    Some(difference) => (difference, CopyReason::Comparison),
+                    None if is_copy_hidden(&key, &finder, version, destination).await? => {
+                        ("not current", CopyReason::Reordering)
+                    }
+                    None => {
+                        page.equal_count += 1;
+                        continue;
+                    }
                 };
                 page.differences.push(CopyDifference {
                     key: name.key.clone(),
@@ -133,7 +142,7 @@ impl Delivery {
                 });
                 if requeues {
                     let id = version.label.get_unique_id();
-                    self.gateway.requeue_version(name, id, destination).await?;
+                    self.gateway.requeue_version(name, id, destination, reason).await?;
                 }
             }
         }
@@ -176,6 +185,28 @@ fn needs_copy(
         }
         None => has_been_queued && version.replaced.is_none(),
     }
+}
+
+/// Returns whether `version` is the current object here, but a delete marker or the copy of another
+/// version is current at the remote. An object that a client has written there may be newer.
+async fn is_copy_hidden(
+    key: &LocatedKey,
+    finder: &CopyFinder,
+    version: &Version,
+    destination: &Destination,
+) -> DeliveryResult<bool> {
+    if version.object.is_none() || version.replaced.is_some() || version.find_source_id().is_some()
+    {
+        return Ok(false);
+    }
+    let current = finder.find_current().await?;
+    if current.is_some_and(|it| it.source_id.is_none() || it.has_origin_of(version)) {
+        return Ok(false);
+    }
+    // A change of the key can have been copied meanwhile, or be on its way.
+    let record = key.read_record().await?;
+    Ok(record.get_current_label() == Some(&version.label)
+        && record.find_copy_queue(destination).is_none())
 }
 
 /// The current version is a delete marker, so no copy of `versions` may be current at the remote.

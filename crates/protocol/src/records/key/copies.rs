@@ -136,11 +136,12 @@ impl KeyRecord {
         &mut self,
         id: VersionId,
         destination: &Destination,
+        reason: CopyReason,
         policy: &WritePolicy,
         view: &ArchiveView,
     ) -> Result<(), KeyError> {
         if let Some(mut version) = self.find_version(Some(id), view)? {
-            self.queue_version(&mut version, destination, CopyReason::Comparison, policy);
+            self.queue_version(&mut version, destination, reason, policy);
             self.store_changed_version(version, false);
         }
         Ok(())
