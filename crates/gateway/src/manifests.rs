@@ -31,7 +31,7 @@ pub struct StoredManifest {
     receipts: ManifestReceipts,
     pending: MemberSet,
     full: MemberSet,
-    /// Stragglers get at least this long, within [`MAX_STRAGGLER_WAIT`].
+    /// Stragglers get at least this long.
     queue_delay: Duration,
     replies: MemberReplies<StartVector>,
 }
@@ -54,10 +54,11 @@ impl StoredManifest {
         }
     }
 
-    /// Also waits for the stragglers that are only queued. On a saturated set, the queues of healthy
-    /// disks differ by seconds.
-    pub(crate) fn with_queue_delay(self) -> Self {
-        Self { queue_delay: self.set.predict_healthy_delay(self.pending), ..self }
+    /// Also waits up to `limit` for the stragglers that are only queued. On a saturated set, the queues of
+    /// healthy disks differ by seconds, and awaited hints can take three quarters of a disk.
+    pub(crate) fn with_queue_delay(self, limit: Duration) -> Self {
+        let delay = self.set.predict_healthy_delay(self.pending);
+        Self { queue_delay: delay.saturating_mul(4).min(limit), ..self }
     }
 
     pub fn get_members(&self) -> MemberSet {
@@ -80,8 +81,9 @@ impl StoredManifest {
 
     /// Waits a bounded time for the members that are neither slow nor failed.
     pub(crate) async fn wait_for_stragglers(&mut self, upload_duration: Duration) {
-        let wait = upload_duration.mul_f64(STRAGGLER_WAIT_SHARE).max(self.queue_delay);
-        let deadline = Instant::now() + wait.clamp(MIN_STRAGGLER_WAIT, MAX_STRAGGLER_WAIT);
+        let wait = upload_duration.mul_f64(STRAGGLER_WAIT_SHARE);
+        let wait = wait.clamp(MIN_STRAGGLER_WAIT, MAX_STRAGGLER_WAIT).max(self.queue_delay);
+        let deadline = Instant::now() + wait;
         while Instant::now() < deadline {
             let health = self.set.get_health();
             if (self.pending - health.slow - health.failed).is_empty() {

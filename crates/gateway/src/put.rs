@@ -21,6 +21,7 @@ use bytes::BytesMut;
 use futures::future::join_all;
 use tokio::time::Instant;
 
+use crate::completion::holders::replace_lost_holder;
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
 use crate::manifests::StoredManifest;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
@@ -182,12 +183,15 @@ impl Put {
         let summary = self.summarize_body(part.info.md5, checksum);
         let additional_crc64 = compute_additional_crc64(&summary.checksum, from_ref(&part.info));
 
-        let manifest = Manifest::new(key.name.clone(), upload_id, vec![part.info.clone()]);
+        let content = Manifest::new(key.name.clone(), upload_id, vec![part.info.clone()]);
         let mut manifest =
-            StoredManifest::send_manifest(key, &manifest, part.holders | part.pending);
+            StoredManifest::send_manifest(key, &content, part.holders | part.pending);
         // The disks store the manifest meanwhile.
         let policy = gateway.read_policy(key).await?;
-        manifest.wait_for_quorum().await?;
+        if let Err(error) = manifest.wait_for_quorum().await {
+            let replacement = replace_lost_holder(key, &content, manifest.get_members());
+            manifest = Box::pin(replacement).await.ok_or(error)?;
+        }
         manifest.wait_for_stragglers(self.started_at.elapsed()).await;
         if let Some(delay) = policy.find_date_delay(self.previous_date) {
             // The body is stored, so other bodies need not share this wait.

@@ -59,7 +59,7 @@ pub(crate) async fn monitor_disk(replica: Arc<Replica>) {
 /// Omits the hints from the delay. A disk that takes them on purpose is not behind its peers.
 fn estimate_client_writes(replica: &Replica) -> WriteEstimate {
     let writes = replica.disk.get_report().writes;
-    let hint_bytes = replica.hint_offers.lock().receiving_bytes;
+    let hint_bytes = replica.hint_offers.lock().get_receiving_bytes();
     let hint_delay = writes.predict_delay(hint_bytes) - writes.delay;
     WriteEstimate { delay: writes.delay.saturating_sub(hint_delay), ..writes }
 }

@@ -23,10 +23,9 @@ impl DiskHandler<ClaimShard> for Replica {
             return Ok(Claim::Committed);
         }
         let is_unrecorded = |register| self.repair_listener.has_unrecorded_damage(register);
-        let is_slow = self.disk.get_report().is_slow;
         if inventory.in_progress.contains(&(part.number, part.version))
             || upload.list_registers().into_iter().any(is_unrecorded)
-            || self.hint_offers.lock().expects_hint(upload, part.number, is_slow)
+            || self.hint_offers.lock().expects_hint(upload, Some(part.number))
         {
             return Ok(Claim::Busy);
         }
@@ -102,6 +101,7 @@ impl Replica {
             writer.append(chunk).await?;
         }
         writer.stage(part.clone()).await?.commit().await?;
+        self.disk.record_rebuilt_shard(expected_length);
         self.repair_listener.record_rebuilt_shard(upload, expected_length);
         Ok(())
     }

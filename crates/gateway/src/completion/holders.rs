@@ -11,7 +11,9 @@ use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Rebuild, Retry};
-use barrow_types::{Manifest, MemberSet, PartInfo, UploadRef, WRITE_QUORUM, mark_rare_branch};
+use barrow_types::{
+    Manifest, MemberSet, PartInfo, READ_QUORUM, UploadRef, WRITE_QUORUM, mark_rare_branch,
+};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -26,12 +28,12 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
-/// How much longer than for its quorum Complete waits for the hints of other members. It exceeds the
-/// write delay of a saturated disk. Repair makes a member a holder if its hints arrive later.
-const OPTIONAL_HINT_TIMEOUT: Duration = Duration::from_secs(8);
-/// It waits for such a member only if that lacks at most one in this many parts. Expedited hints slow
-/// the set down, so this bounds what a further holder can cost.
-const OPTIONAL_HINT_DIVISOR: usize = 8;
+/// Complete also waits for the hints of a member that its quorum does not need, if the member predicts
+/// that they take at most this long. Repair makes the others holders later. See journal/deferred-shards.md.
+const MIN_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(6);
+/// The wait for a long upload is this share of its duration, up to [`MAX_OPTIONAL_HINT_WAIT`].
+const OPTIONAL_HINT_WAIT_SHARE: f64 = 0.02;
+const MAX_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(20);
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
@@ -41,7 +43,8 @@ pub struct HolderSearch<'a> {
     /// These limit each kind of [`RoundFailure`] since the last round that made progress.
     member_retry: Option<Retry>,
     source_retry: Option<Retry>,
-    optional_hint_deadline: Instant,
+    optional_hint_wait: Duration,
+    started_at: Instant,
 }
 
 /// Each variant has the error to report if no later round succeeds.
@@ -53,14 +56,17 @@ enum RoundFailure {
 }
 
 impl<'a> HolderSearch<'a> {
-    pub fn new(key: &'a LocatedKey, upload: UploadRef) -> Self {
+    pub fn new(key: &'a LocatedKey, upload: UploadRef, upload_duration: Duration) -> Self {
+        let optional_hint_wait = (upload_duration.mul_f64(OPTIONAL_HINT_WAIT_SHARE))
+            .clamp(MIN_OPTIONAL_HINT_WAIT, MAX_OPTIONAL_HINT_WAIT);
         Self {
             key,
             upload,
             failed_members: MemberSet::EMPTY,
             member_retry: None,
+            started_at: Instant::now(),
             source_retry: None,
-            optional_hint_deadline: Instant::now() + OPTIONAL_HINT_TIMEOUT,
+            optional_hint_wait,
         }
     }
 
@@ -74,7 +80,7 @@ impl<'a> HolderSearch<'a> {
     ) -> Result<Option<StoredManifest>, StoreError> {
         check_parts_not_lost(parts, respondents)?;
         let (candidates, is_obsolete) = (self.choose_candidates(parts, respondents), &false.into());
-        if self.wait_for_hints(parts, respondents, candidates).await {
+        if self.wait_for_hints(parts, respondents).await {
             return Ok(None);
         }
         let result = tokio::select! {
@@ -106,40 +112,36 @@ impl<'a> HolderSearch<'a> {
         retry.wait_for_next_attempt(error).await.map(|()| None)
     }
 
-    /// Waits up to [`REVIEW_INTERVAL`] for the hints of `candidates`, and briefly for those of other
-    /// healthy `respondents` that lack few. Returns whether any were expected, which makes `parts` obsolete.
-    async fn wait_for_hints(
-        &mut self,
-        parts: &[ResolvedPart],
-        respondents: MemberSet,
-        candidates: MemberSet,
-    ) -> bool {
+    /// Waits up to [`REVIEW_INTERVAL`] for the hints that a quorum needs, and for those of other healthy
+    /// `respondents` that can get them in time. Returns whether any were expected, which makes `parts` obsolete.
+    async fn wait_for_hints(&self, parts: &[ResolvedPart], respondents: MemberSet) -> bool {
         let (set, started_at) = (&self.key.set, Instant::now());
-        // A hint that is being written counts as missing, because it may wait behind a long queue.
+        // A shard that is being written counts as missing, because its disk may have become slow.
         let count_missing =
             |member| parts.iter().filter(|part| !part.holders.contains(member)).count();
         let incomplete: MemberSet =
             respondents.iter().filter(|&member| count_missing(member) > 0).collect();
-        let max_missing_count = parts.len().div_ceil(OPTIONAL_HINT_DIVISOR);
-        let nearly_complete: MemberSet = incomplete
-            .iter()
-            .filter(|&member| count_missing(member) <= max_missing_count)
-            .collect();
-        let (mut required, mut optional) = (incomplete & candidates, incomplete - candidates);
+        let avoided = self.failed_members | incomplete & self.find_unhealthy_members();
+        let mut members = Vec::from_iter(respondents.iter());
+        members.sort_by_cached_key(|&member| (avoided.contains(member), count_missing(member)));
+        let mut required = incomplete & members.into_iter().take(WRITE_QUORUM).collect();
+        let mut optional = incomplete - required;
         let mut has_waited = false;
         while started_at.elapsed() < REVIEW_INTERVAL {
-            required = set.expedite_hints(self.upload, required).await;
-            if !required.is_empty() {
-                // The set slows down for these members anyway, so all others catch up at no further cost.
-                self.optional_hint_deadline = Instant::now() + OPTIONAL_HINT_TIMEOUT;
-            } else if Instant::now() < self.optional_hint_deadline {
-                optional = optional & nearly_complete;
-            } else {
+            let required_time;
+            (required, required_time) =
+                set.expedite_hints(self.upload, required, Duration::MAX).await;
+            // A disk may take longer than it has predicted.
+            let remaining_time =
+                (2 * self.optional_hint_wait).saturating_sub(self.started_at.elapsed());
+            if required.is_empty() && remaining_time.is_zero() {
                 break;
             }
+            // Waiting for other members costs no time while the quorum is incomplete.
+            let timeout = required_time.max(remaining_time.saturating_sub(self.optional_hint_wait));
             let health = set.get_health();
-            optional =
-                set.expedite_hints(self.upload, optional - health.slow - health.failed).await;
+            optional = optional - health.slow - health.failed;
+            (optional, _) = set.expedite_hints(self.upload, optional, timeout).await;
             if (required | optional).is_empty() {
                 break;
             }
@@ -157,9 +159,12 @@ impl<'a> HolderSearch<'a> {
     }
 
     fn choose_candidates(&self, parts: &[ResolvedPart], respondents: MemberSet) -> MemberSet {
+        choose_holders(parts, respondents, self.failed_members, self.find_unhealthy_members())
+    }
+
+    fn find_unhealthy_members(&self) -> MemberSet {
         let health = self.key.set.get_health();
-        let unhealthy = health.slow | health.failed | self.key.set.list_full_members(0);
-        choose_holders(parts, respondents, self.failed_members, unhealthy)
+        health.slow | health.failed | self.key.set.list_full_members(0)
     }
 
     /// Repeats the inventory during a long round, and returns once 9 members have every part without
@@ -228,13 +233,19 @@ impl<'a> HolderSearch<'a> {
         let incomplete = parts.iter().map(|part| part.select_missing(candidates));
         let incomplete = incomplete.fold(MemberSet::EMPTY, |all, members| all | members);
         if has_skipped_parts
-            || !self.key.set.expedite_hints(self.upload, incomplete).await.is_empty()
+            || !self
+                .key
+                .set
+                .expedite_hints(self.upload, incomplete, Duration::MAX)
+                .await
+                .0
+                .is_empty()
         {
             return Ok(None);
         }
 
-        let mut stored =
-            StoredManifest::send_manifest(self.key, manifest, candidates).with_queue_delay();
+        let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates)
+            .with_queue_delay(MIN_OPTIONAL_HINT_WAIT);
         match stored.wait_for_quorum().await {
             Ok(()) => Ok(Some(stored)),
             Err(error) => Err(RoundFailure::Members(candidates - stored.get_members(), error)),
@@ -272,6 +283,26 @@ impl<'a> HolderSearch<'a> {
         }
         let error = StoreError::from_write_quorum(set.id, (candidates - outcome.failed).len());
         Err(RoundFailure::Members(outcome.failed, error))
+    }
+}
+
+/// Stores the `manifest` of a PutObject on 9 members, after a failure has left only `holders`. The write may
+/// have skipped members that work, and 8 shards give one of those its own.
+pub(crate) async fn replace_lost_holder(
+    key: &LocatedKey,
+    manifest: &Manifest,
+    holders: MemberSet,
+) -> Option<StoredManifest> {
+    if holders.len() < READ_QUORUM {
+        return None;
+    }
+    let parts = [ResolvedPart::new(manifest.parts[0].clone(), holders, MemberSet::EMPTY)];
+    let mut search = HolderSearch::new(key, key.get_upload_ref(manifest.upload_id), Duration::ZERO);
+    loop {
+        let respondents = holders | !key.set.get_health().failed;
+        if let Some(stored) = search.run_round(manifest, &parts, respondents).await.ok()? {
+            return Some(stored);
+        }
     }
 }
 

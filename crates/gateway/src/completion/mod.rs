@@ -171,7 +171,8 @@ impl Completion {
         let settings = upload.get_settings().filter(|it| it.bucket_generation == bucket.generation);
         let settings = settings.ok_or(StoreError::NoSuchUpload)?;
 
-        let (summary, additional_crc64, mut manifest) = self.store_manifest(settings).await?;
+        let (summary, additional_crc64, mut manifest) =
+            self.store_manifest(settings, upload.initiated).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
         // Rebuilding shards may have taken minutes since the request was authorized, and `bucket` read.
         if let Some(key_id) = &self.request.signer {
@@ -209,10 +210,15 @@ impl Completion {
     async fn store_manifest(
         &self,
         settings: &MultipartSettings,
+        initiated: Timestamp,
     ) -> Result<(PublishedObject, Option<u64>, StoredManifest), StoreError> {
         let Self { gateway, key, request, .. } = self;
         let upload = key.get_upload_ref(request.upload_id);
-        let mut search = HolderSearch::new(key, upload);
+        let mut search = HolderSearch::new(
+            key,
+            upload,
+            gateway.environment.get_timestamp().duration_since(initiated),
+        );
         let mut primary_permit = request.permit.as_deref();
         loop {
             let mut resolved = key.set.resolve_parts(upload).await?;

@@ -75,6 +75,12 @@ impl<'a> ObjectRepair<'a> {
         let ObjectData::Sharded { manifest: hash, holders, .. } = &object.data else {
             return Ok(Outcome::Finished);
         };
+        // Each attempt reads the manifest and some shards, which would slow the disks down for as long as
+        // hints take. The tenth holder removes most of an object's risk.
+        let source_count = self.round.scan.lock().get_sources(register).len();
+        if replica.expect_hints(upload, source_count <= WRITE_QUORUM) {
+            return Ok(Outcome::Unfinished);
+        }
 
         let encoded_manifest = replica.set.fetch_encoded_manifest(upload, *hash).await?;
         let manifest = Manifest::from_bytes(&encoded_manifest).map_err(StoreError::from)?;

@@ -16,7 +16,7 @@ use barrow_protocol::envelope::{
     AddressEpochs, CombinedCalls, DiskCall, DiskOutcome, MemberAddress, Message, NodeCall,
     Response, StreamCall, encode_request,
 };
-use barrow_protocol::messages::{Command, DiskScan, ShardReply};
+use barrow_protocol::messages::{Command, DeferralRequest, DiskScan, ShardReply};
 use barrow_protocol::records::{
     AccessKeyRecord, BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2,
     CLOCK_REGISTER, ClockFields, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord,
@@ -135,6 +135,7 @@ fn formats_match_the_golden_file() {
     let epochs = AddressEpochs { set: 300, member: 4 };
     let moved_address = ADDRESS.map(|address| MemberAddress { epochs, ..address });
     digests.add_digest("address of a moved member".to_owned(), &encode_value(&moved_address));
+    digests.add_frame::<DeferralRequest>("deferral request");
     digests.add_frame::<Command>("shard command");
     digests.add_frame::<ShardReply>("shard reply");
     digests.add_frame::<DiskScan>("index scan");

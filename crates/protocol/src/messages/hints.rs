@@ -12,7 +12,7 @@ use crate::envelope::{DiskCall, NodeCall, StreamCall};
 
 /// The mean time between two offers of one gateway to one disk.
 pub const HINT_OFFER_INTERVAL: Duration = Duration::from_millis(200);
-/// Hints never get more of a saturated disk than this.
+/// Hints for which no Complete waits never get more of a saturated disk than this.
 pub const MAX_HINT_SHARE_PERCENT: u8 = 50;
 
 /// Tells a disk which hints `gateway` has for it, and asks how many bytes it may send now. It
@@ -24,6 +24,7 @@ pub struct OfferHints {
     pub sending: HintAmount,
     /// The share of a saturated disk that the gateway requests for the hints of all gateways.
     pub share_percent: u8,
+    pub is_stopping: bool,
 }
 
 /// The hints that one gateway has of one upload.
@@ -69,15 +70,19 @@ impl StreamCall for WriteHint {
     const METHOD: &str = "hints.write";
 }
 
-/// Tells a disk that a Complete waits for the hints of an upload. They then get its largest share.
+/// Tells a disk that a Complete waits for the hints of `upload`. They then precede its other writes.
 #[derive(Serialize, Deserialize)]
-pub struct AwaitHints(pub UploadRef);
+pub struct AwaitHints {
+    pub upload: UploadRef,
+    /// The Complete does not begin to wait for a disk that needs longer than this for them.
+    pub timeout: Duration,
+}
 
 impl DiskCall for AwaitHints {
     const METHOD: &str = "hints.await";
     const TIMEOUT: Duration = Duration::from_secs(1);
-    /// Whether the disk expects more of them.
-    type Reply = bool;
+    /// How long the disk needs for them, or `None` if it expects none within `timeout`.
+    type Reply = Option<Duration>;
 }
 
 /// Asks a gateway how long it would take to deliver its hints if it stopped now.

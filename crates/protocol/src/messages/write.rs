@@ -64,6 +64,14 @@ pub enum Progress {
     },
 }
 
+/// The payload of the frame with [`Progress::Opened`], which is otherwise empty. The disk asks to get the
+/// shard as a hint, if the quorum can spare it, because a Complete waits for earlier hints.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeferralRequest {
+    /// How long the disk needs for those.
+    pub backlog: Duration,
+}
+
 /// The header of each frame that the disk sends. An error ends the stream.
 pub type ShardReply = (DiskReport, Result<Progress, DiskError>);
 

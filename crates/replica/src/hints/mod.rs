@@ -3,6 +3,7 @@
 pub(crate) mod offers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_disk::{DiskError, DiskResult, IoClass, STALL_THRESHOLD, ShardPurpose};
 use barrow_erasure::PartLayout;
@@ -10,8 +11,10 @@ use barrow_protocol::envelope::DiskOutcome;
 use barrow_protocol::messages::{AwaitHints, HintGrant, OfferHints, WriteHint};
 use barrow_protocol::versions::is_overtaken;
 use barrow_rpc::Stream;
+use barrow_types::UploadRef;
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::handler::{DiskHandler, StreamHandler};
 use crate::rebuild::receive_shard_chunk;
@@ -29,20 +32,18 @@ impl DiskHandler<OfferHints> for Replica {
 }
 
 impl DiskHandler<AwaitHints> for Replica {
-    async fn handle_call(self: &Arc<Self>, call: AwaitHints) -> DiskResult<bool> {
-        Ok(self.hint_offers.lock().await_upload(call.0))
+    async fn handle_call(self: &Arc<Self>, call: AwaitHints) -> DiskResult<Option<Duration>> {
+        let writes = self.disk.get_report().writes;
+        Ok(self.hint_offers.lock().await_upload(call.upload, call.timeout, writes))
     }
 }
 
 impl StreamHandler<WriteHint> for Replica {
     async fn serve_stream(self: &Arc<Self>, call: WriteHint, _: Bytes, mut stream: Stream) {
         let (upload, length) = (call.upload, PartLayout::new(call.part.size).get_shard_length());
-        self.hint_offers.lock().receiving_bytes += length;
+        self.hint_offers.lock().start_hint(upload, length, call.is_upload_open);
         let result = self.receive_hint(call, length, &mut stream).await;
-        self.hint_offers.lock().receiving_bytes -= length;
-        if result.is_ok() {
-            self.hint_offers.lock().record_stored_hint(upload);
-        }
+        self.hint_offers.lock().finish_hint(length);
         let outcome: DiskOutcome<()> = (self.disk.get_report(), result);
         // If the reply is lost, the gateway sends the hint again.
         _ = stream.sender.send_frame(encode_value(&outcome), &[]).await;
@@ -50,6 +51,17 @@ impl StreamHandler<WriteHint> for Replica {
 }
 
 impl Replica {
+    /// Returns whether gateways are going to send hints of `upload`. If it `is_urgent`, those precede the
+    /// disk's other writes for the next seconds.
+    pub fn expect_hints(&self, upload: UploadRef, is_urgent: bool) -> bool {
+        let writes = self.disk.get_report().writes;
+        let mut offers = self.hint_offers.lock();
+        match is_urgent {
+            true => offers.await_upload(upload, Duration::MAX, writes).is_some(),
+            false => offers.expects_hint(upload, None),
+        }
+    }
+
     /// Succeeds without a write if the disk has the shard, or that of a later body.
     async fn receive_hint(
         &self,
@@ -57,7 +69,14 @@ impl Replica {
         length: u64,
         stream: &mut Stream,
     ) -> DiskResult<()> {
-        let (meter, _) = self.disk.announce_shard(length);
+        let (meter, delay) = self.disk.announce_shard(length);
+        // The disk writes its oldest shard first. A head start of one write delay passes the present
+        // queue, but cannot starve it.
+        let mut created_at = Instant::now();
+        if self.hint_offers.lock().is_awaited(upload) {
+            meter.expedite_shard();
+            created_at = created_at.checked_sub(delay).unwrap_or(created_at);
+        }
         let inventory = self.disk.get_part_inventory(upload, part.number).await?;
         if inventory.committed.contains(&part) || is_overtaken(&inventory, &part) {
             return Ok(());
@@ -71,7 +90,8 @@ impl Replica {
         let (class, purpose) = (IoClass::Client, ShardPurpose::NewData);
         let mut writer = (self.disk)
             .create_shard(upload, part.number, part.version, Some(length), class, purpose)?
-            .with_block_verification(length);
+            .with_block_verification(length)
+            .with_creation_time(created_at);
         let mut remaining_length = length;
         while let Some(chunk) =
             receive_shard_chunk(stream, &mut remaining_length, STALL_THRESHOLD).await?

@@ -7,8 +7,8 @@ use std::time::Duration;
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, Inventory, MeteredShard};
 use barrow_protocol::messages::{
-    CancelShard, Command, Progress, ReadInventory, ReadPartInventory, Record, ShardReply,
-    ShardTarget, StoreRecord, WriteShard,
+    CancelShard, Command, DeferralRequest, Progress, ReadInventory, ReadPartInventory, Record,
+    ShardReply, ShardTarget, StoreRecord, WriteShard,
 };
 use barrow_protocol::versions::{
     PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, may_commit,
@@ -110,8 +110,7 @@ impl ShardReceiver<'_> {
                 false => PartState::default(),
             };
             let highest_other = find_highest_other(&part_state.inventory, number, version);
-            self.send_reply(Ok(Progress::Opened { part_state: Box::new(part_state), delay }))
-                .await?;
+            self.report_opening(part_state, delay).await?;
             (command, payload) = self.receive_command().await?;
             // The gateway drops this stream too, but may have sent all of its frames already.
             if !may_commit(version, highest_other) {
@@ -176,6 +175,21 @@ impl ShardReceiver<'_> {
             ..self.replica.disk.get_part_inventory(upload, number).await?
         };
         Ok(PartState { inventory, signing_times })
+    }
+
+    async fn report_opening(
+        &mut self,
+        part_state: PartState,
+        delay: Duration,
+    ) -> Result<(), CallError> {
+        let report = self.replica.disk.get_report();
+        let backlog = self.replica.hint_offers.lock().predict_awaited_backlog(report.writes);
+        // A PutObject is published at once, so a hint would be too late to make this disk a holder.
+        let request = backlog.filter(|_| self.is_part).map(|backlog| DeferralRequest { backlog });
+        let payload = request.as_ref().map(encode_value);
+        let reply: ShardReply =
+            (report, Ok(Progress::Opened { part_state: Box::new(part_state), delay }));
+        Ok(self.stream.sender.send_frame(encode_value(&reply), payload.as_slice()).await?)
     }
 
     async fn report_commit(&mut self) -> Result<(), CallError> {

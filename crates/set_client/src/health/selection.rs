@@ -73,7 +73,12 @@ impl SetLoad {
             self.estimates[member].delay.saturating_sub(median.delay) <= tolerance
         };
         let slow = (candidates & self.health.slow) - self.health.failed - self.late;
-        self.select_required(candidates, upload) | slow.iter().filter(is_tolerated).collect()
+        let required = self.select_required(candidates, upload);
+        // Slow disks that quorums need limit the set, so they get other shards only as hints.
+        if !(required & self.health.slow).is_empty() {
+            return required;
+        }
+        required | slow.iter().filter(is_tolerated).collect()
     }
 
     /// Returns the longest delay of the members that `upload` waits for, after each got
@@ -145,6 +150,12 @@ mod tests {
         let load = create_load(&[(0, 10, 9.0), (1, 30, 9.0)], &[2, 3]);
         assert!(list_selections(load).all(|members| members.len() == WRITE_QUORUM));
         assert_share(load, 0, 0.25);
+    }
+
+    #[test]
+    fn slow_disks_that_a_quorum_needs_get_no_other_shards() {
+        let load = create_load(&[(0, 5, 4.0), (1, 50, 4.0)], &[2, 3]);
+        assert!(list_selections(load).all(|members| members.len() == WRITE_QUORUM));
     }
 
     #[test]

@@ -45,22 +45,31 @@ impl SetClient {
         }
     }
 
-    /// Tells `members` that a Complete waits for the hints of `upload`, and returns those that may
-    /// still get some.
-    pub async fn expedite_hints(&self, upload: UploadRef, members: MemberSet) -> MemberSet {
+    /// Tells `members` that a Complete waits up to `timeout` for the hints of `upload`. Returns those that
+    /// expect to get some in that time, and how long the slowest of them needs.
+    pub async fn expedite_hints(
+        &self,
+        upload: UploadRef,
+        members: MemberSet,
+        timeout: Duration,
+    ) -> (MemberSet, Duration) {
         if !self.has_feature(Feature::HINTS) {
-            return MemberSet::EMPTY;
+            return Default::default();
         }
         let ask_member = |member| async move {
-            let expects_hints = match self.call_member(member, &AwaitHints(upload)).await {
+            let backlog = match self.call_member(member, &AwaitHints { upload, timeout }).await {
                 Ok(reply) => reply.value,
                 // A member that is only busy would refuse the rebuild of a shard that is offered to it.
-                Err(CallError::Timeout) => !self.get_health().failed.contains(member),
-                Err(_) => false,
+                Err(CallError::Timeout) if !self.get_health().failed.contains(member) => {
+                    Some(Duration::ZERO)
+                }
+                Err(_) => None,
             };
-            expects_hints.then_some(member)
+            Some((member, backlog?))
         };
-        join_all(members.iter().map(ask_member)).await.into_iter().flatten().collect()
+        let replies = join_all(members.iter().map(ask_member)).await.into_iter().flatten();
+        let (members, backlogs): (Vec<_>, Vec<_>) = replies.unzip();
+        (members.into_iter().collect(), backlogs.into_iter().max().unwrap_or_default())
     }
 
     fn get_recipient(&self, member: MemberIndex) -> Recipient {

@@ -99,10 +99,21 @@ impl Fanout {
     pub(crate) fn confirm_permit(&mut self, permit: &Permit) -> Result<(), StoreError> {
         let load = self.set.get_load().mark_lagging_members();
         self.states.confirm_members(load, permit.get_delay_limit())?;
-        self.close_senders();
+        self.defer_streams(load.health);
         permit.record_announcement();
         self.retain_shards(permit.is_retry(), load.health);
         Ok(())
+    }
+
+    /// Ends the streams of the members that have asked for that, as far as the quorum allows. Their shards
+    /// become hints, so that they can write the hints for which a Complete waits.
+    fn defer_streams(&mut self, health: SetHealth) {
+        let deferred = self.states.defer_streams(health, self.find_retained_shards());
+        self.close_senders();
+        for member in deferred.iter() {
+            counter!("barrow_write_deferred_shards_total").increment(1);
+            self.add_standby(member);
+        }
     }
 
     /// Decides which shards stay in memory after they are sent. It must precede the first payload.
@@ -213,8 +224,11 @@ impl Fanout {
 
     /// Returns the members that have neither a stream nor a commit, but whose shard is retained.
     fn find_missed_shards(&self) -> MemberSet {
-        let ended = !(self.states.unfinished | self.states.committed);
-        ended.iter().filter(|&member| self.buffers[member].is_retained()).collect()
+        self.find_retained_shards() - self.states.unfinished - self.states.committed
+    }
+
+    fn find_retained_shards(&self) -> MemberSet {
+        (0..SET_SIZE).filter(|&member| self.buffers[member].is_retained()).collect()
     }
 
     async fn wait_or_drop_streams(&mut self, condition: impl FnMut(&mut Self) -> bool) {
@@ -275,6 +289,10 @@ impl Fanout {
     /// Advances every stream. Fails once the attempt cannot reach 9 commits.
     fn poll_streams(&mut self, context: &mut Context, step: Step) -> Result<(), StoreError> {
         self.poll_senders(context);
+        // A request can arrive after the first 9 streams have opened.
+        if self.uses_standby && self.states.deferral_requests.iter().any(Option::is_some) {
+            self.defer_streams(self.set.get_load().mark_lagging_members().health);
+        }
         while self.review_timer.as_mut().poll(context).is_ready() {
             self.review_timer.as_mut().reset(Instant::now() + REVIEW_INTERVAL);
             self.review_streams(step)?;
@@ -296,6 +314,9 @@ impl Fanout {
                     &mut self.buffers[member],
                 )
             {
+                if let Some(request) = sender.deferral_request.take() {
+                    self.states.deferral_requests[member] = Some(request.backlog);
+                }
                 match reply {
                     Ok(progress) => self.states.record_progress(member, progress),
                     Err(error) => self.record_failure(member, &error),
@@ -333,7 +354,7 @@ impl Fanout {
             load: self.set.get_load().mark_lagging_members(),
             refusing: self.set.get_refusing_members(),
             ready: step(self),
-            retained: (0..SET_SIZE).filter(|&member| self.buffers[member].is_retained()).collect(),
+            retained: self.find_retained_shards(),
             is_budget_scarce: self.lacks_budget
                 || self.set.resources.hints.should_drop_spare_streams(),
         });

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use barrow_erasure::{SHARD_COUNT, ShardSegment};
 use barrow_protocol::envelope::Rejection;
 use barrow_protocol::messages::{
-    Command, KEEP_ALIVE_INTERVAL, Progress, ShardReply, ShardTarget, WriteShard,
+    Command, DeferralRequest, KEEP_ALIVE_INTERVAL, Progress, ShardReply, ShardTarget, WriteShard,
 };
 use barrow_rpc::{Frame, FrameReceiver, FrameSender, RpcError};
 use barrow_types::MemberIndex;
@@ -39,6 +39,8 @@ pub struct ShardSender {
     stream_reservation: Option<Reservation>,
     /// When the latest frame was sent, if the disk accepts an `Append` after it.
     appendable_since: Option<Instant>,
+    /// From the latest reply.
+    pub deferral_request: Option<DeferralRequest>,
 }
 
 impl ShardSender {
@@ -53,6 +55,7 @@ impl ShardSender {
             replies: None,
             stream_reservation: None,
             appendable_since: None,
+            deferral_request: None,
         }
     }
 
@@ -93,6 +96,9 @@ impl ShardSender {
                 let frame = frame.ok_or(Rejection::DiskUnavailable)??;
                 let (report, progress): ShardReply = decode_value("shard reply", &frame.header)?;
                 set.record_disk_report(self.member, &report);
+                let payload = Some(frame.payload).filter(|payload| !payload.is_empty());
+                self.deferral_request =
+                    payload.map(|it| decode_value("deferral request", &it)).transpose()?;
                 Poll::Ready(Ok(progress?))
             }
             (_, Poll::Ready(Err(error))) => Poll::Ready(Err(error)),

@@ -1,23 +1,25 @@
-//! Hints that arrive late, or too slowly.
+//! Shards that members miss, and hints that arrive late or too slowly.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_disk::UploadFile;
-use barrow_gateway::ListedPart;
-use barrow_protocol::envelope::StreamCall;
-use barrow_protocol::messages::WriteHint;
+use barrow_gateway::{ListedPart, PutRequest};
+use barrow_protocol::envelope::{DiskCall, StreamCall};
+use barrow_protocol::messages::{CancelShard, ClaimShard, StoreManifest, WriteHint, WriteShard};
 use barrow_types::UploadRef;
 use tokio::time::{Instant, sleep};
 
 use super::holder_counts::sample_status;
 use super::status::{SECOND, Upload};
-use super::{ONE_SET, delay_calls, run_test};
+use super::{ONE_SET, delay_calls, delay_method, run_test};
+use crate::client::{Payload, send_request_to};
 use crate::wait::wait_until;
 use crate::workload::Workload;
+use crate::world::World;
 
 /// The gateway of an [`Upload`] is node 0, so a member on another node is chosen to miss the shard.
 fn find_absent_member(workload: &Workload<'_>) -> usize {
@@ -55,6 +57,17 @@ async fn start_delayed_delivery(workload: &Workload<'_>, delay: Duration) -> Res
         sleep(SECOND / 100).await;
     }
     Ok(())
+}
+
+/// Returns a counter of the calls of `method` from now on, unless an earlier rule applies to them.
+fn count_calls(world: &World, method: &'static str) -> Arc<AtomicUsize> {
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let counter = call_count.clone();
+    delay_calls(world, move |_, call| {
+        counter.fetch_add(usize::from(call.method == method), Relaxed);
+        None
+    });
+    call_count
 }
 
 async fn wait_for_twelve_holders(workload: &Workload<'_>) -> Result<()> {
@@ -107,5 +120,71 @@ fn gateway_with_a_slow_link_does_not_keep_repair_from_rebuilding_its_hints() -> 
         wait_for_twelve_holders(workload).await?;
         ensure!(started_at.elapsed() < 25 * SECOND, "repair took {:?}", started_at.elapsed());
         Ok(())
+    })
+}
+
+#[test]
+fn repair_does_not_begin_an_object_whose_hints_are_offered() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (upload, part) = store_part_without_member(workload).await?;
+        upload.complete(part).await?;
+        start_delayed_delivery(workload, 29 * SECOND / 10).await?;
+        sleep(SECOND / 2).await;
+        let claim_count = count_calls(workload.world, ClaimShard::METHOD);
+        wait_for_twelve_holders(workload).await?;
+        ensure!(claim_count.load(Relaxed) == 0, "repair has claimed a shard that has a hint");
+        Ok(())
+    })
+}
+
+#[test]
+fn member_defers_a_new_shard_while_a_complete_waits_for_its_hint() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, (upload, part)) = (workload.world, store_part_without_member(workload).await?);
+        let other_upload = Upload::create(workload).await?;
+        let [cancel_count, hint_count] =
+            [CancelShard::METHOD, WriteHint::METHOD].map(|method| count_calls(world, method));
+        start_delayed_delivery(workload, 2 * SECOND).await?;
+        // The member's reply must be among the first 9, or the gateway does not retain its shard.
+        let member = find_absent_member(workload);
+        delay_calls(world, move |_, call| {
+            let is_for_other = call.address.is_some_and(|address| address.member != member);
+            (call.method == WriteShard::METHOD && is_for_other).then_some(SECOND / 5)
+        });
+        let send_other_part = async {
+            sleep(SECOND).await;
+            other_upload.send_part(1, workload.generate_payload()).await
+        };
+        futures::try_join!(upload.complete(part), send_other_part)?;
+        ensure!(cancel_count.load(Relaxed) == 1, "the member has not deferred its shard");
+        wait_until("the deferred shard is delivered", async || {
+            let count = hint_count.load(Relaxed);
+            Ok((count == 2).then_some(()).with_context(|| format!("{count} hints were sent")))
+        })
+        .await
+    })
+}
+
+#[test]
+fn put_object_replaces_a_holder_that_fails_between_its_shard_and_its_manifest() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        sleep(Duration::from_mins(1)).await;
+        let (world, request) = (workload.world, PutRequest::new(workload.keys[0].name.clone()));
+        world.nodes[9..].iter().for_each(|&node| world.kill_node(node));
+        let rule = delay_method(world, StoreManifest::METHOD, 15 * SECOND);
+        let payload = Payload::generate_with_size(&world.random, 100_000);
+        let put_object = send_request_to(world, world.nodes[0], async |it| {
+            it.put_object(request, payload).await
+        });
+        let move_fault = async {
+            sleep(5 * SECOND).await;
+            world.nodes[9..].iter().for_each(|&node| world.start_node(node));
+            sleep(5 * SECOND).await;
+            world.network.rules.remove_rule(rule);
+            world.kill_node(world.nodes[8]);
+        };
+        futures::join!(put_object, move_fault).0?;
+        world.start_node(world.nodes[8]);
+        wait_for_twelve_holders(workload).await
     })
 }

@@ -36,6 +36,8 @@ struct Shard {
     /// The bytes of later shards that became durable first.
     overtaking_bytes: u64,
     waits_for_disk: bool,
+    /// See [`MeteredShard::expedite_shard`].
+    is_expedited: bool,
 }
 
 impl Shard {
@@ -53,6 +55,11 @@ impl Shard {
     }
 }
 
+/// A file takes whole blocks, and has a footer.
+fn compute_file_size(shard_length: u64) -> u64 {
+    shard_length.saturating_add(barrow_buffer::ALIGNMENT as u64)
+}
+
 /// The estimator as a state machine without I/O.
 pub(crate) struct WriteMeter {
     /// In the order of announcement.
@@ -67,6 +74,9 @@ pub(crate) struct WriteMeter {
     assumed_rate: f64,
     /// The most bytes that become durable at once, or 0 if shards do so one by one.
     group_bytes: u64,
+    /// The rate limit at which the disk's shards were cancelled. It applies until the next commit, because
+    /// an empty queue does not show that the disk has recovered.
+    last_rate_limit: Option<f64>,
 }
 
 impl WriteMeter {
@@ -79,6 +89,7 @@ impl WriteMeter {
             samples: RateWindow::default(),
             assumed_rate: INITIAL_BYTES_PER_SECOND,
             group_bytes: 0,
+            last_rate_limit: None,
         }
     }
 
@@ -99,9 +110,11 @@ impl WriteMeter {
     pub fn compute_estimate(&mut self, now: Instant) -> WriteEstimate {
         self.advance_time(now);
         let sampled_rate = self.samples.compute_rate(now).unwrap_or(self.assumed_rate);
-        let rate = self.compute_rate_limit().map_or(sampled_rate, |limit| limit.min(sampled_rate));
+        let rate_limit = self.compute_rate_limit().or(self.last_rate_limit);
+        let rate = rate_limit.map_or(sampled_rate, |limit| limit.min(sampled_rate));
         let is_ahead = |shard: &&Shard| {
             !shard.is_straggler()
+                && !shard.is_expedited
                 && (shard.waits_for_disk || now < shard.announced_at + ANNOUNCEMENT_LIFETIME)
         };
         let bytes_per_second = rate.clamp(1.0, MAX_BYTES_PER_SECOND) as u64;
@@ -125,11 +138,11 @@ impl WriteMeter {
             id: self.next_id,
             announced_at: now,
             active_at: now,
-            // A file takes whole blocks, and has a footer.
-            remaining_bytes: length.saturating_add(barrow_buffer::ALIGNMENT as u64),
+            remaining_bytes: compute_file_size(length),
             buffered_bytes: 0,
             overtaking_bytes: 0,
             waits_for_disk: false,
+            is_expedited: false,
         });
         self.next_id
     }
@@ -154,17 +167,29 @@ impl WriteMeter {
 
     fn remove_shard(&mut self, id: u64, is_durable: bool, now: Instant) {
         self.advance_time(now);
+        if !is_durable {
+            self.last_rate_limit = self.compute_rate_limit().or(self.last_rate_limit);
+        }
         let index = self.find_index(id);
-        let size = self.shards.remove(index).remaining_bytes;
+        let Shard { remaining_bytes: size, is_expedited, .. } = self.shards.remove(index);
         if is_durable {
             self.record_sample(size, now);
+        }
+        if is_durable && !is_expedited {
             let earlier = self.shards[..index].iter_mut().filter(|shard| shard.waits_for_disk);
             earlier.for_each(|shard| shard.overtaking_bytes += size);
         }
     }
 
+    fn record_rebuilt_shard(&mut self, length: u64, now: Instant) {
+        if self.shards.iter().any(Shard::occupies_disk) {
+            self.record_sample(compute_file_size(length), now);
+        }
+    }
+
     fn record_sample(&mut self, size: u64, now: Instant) {
         self.advance_time(now);
+        self.last_rate_limit = None;
         self.samples.record_commit(size, std::mem::take(&mut self.busy_time), now);
     }
 
@@ -196,6 +221,12 @@ impl Disk {
         (MeteredShard { disk: self.clone(), id, is_durable: false }, delay)
     }
 
+    /// Counts a rebuilt shard of `length` bytes in the rate, if it has competed with those of clients.
+    /// Otherwise a disk would seem slow because of its repair, be skipped, and need more repair.
+    pub fn record_rebuilt_shard(&self, length: u64) {
+        self.0.write_meter.lock().record_rebuilt_shard(length, Instant::now());
+    }
+
     /// Returns false if shards commit one by one.
     pub fn commits_in_groups(&self) -> bool {
         self.0.write_meter.lock().group_bytes > 0
@@ -219,6 +250,14 @@ impl MeteredShard {
         let output = operation.await;
         meter.lock().set_waiting(self.id, false, Instant::now());
         output
+    }
+
+    /// Records that the shard is written before earlier ones, and in place of later ones. It then counts
+    /// for the rate, but neither for the delay nor as overtaking a straggler.
+    pub fn expedite_shard(&self) {
+        let mut meter = self.disk.0.write_meter.lock();
+        let index = meter.find_index(self.id);
+        meter.shards[index].is_expedited = true;
     }
 
     pub fn get_remaining_bytes(&self) -> u64 {

@@ -154,3 +154,42 @@ fn disk_without_a_sample_is_assumed_to_write_one_large_shard_per_second() {
     }
     fixture.assert_estimate(4.0, 8.0);
 }
+
+#[test]
+fn expedited_shards_count_for_the_rate_but_do_not_change_the_delay() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(20);
+    fixture.commit_bursts(50, 1, 100);
+    fixture.queue_shards(60);
+    fixture.meter.shards[20..].iter_mut().for_each(|shard| shard.is_expedited = true);
+    for id in fixture.waiting.split_off(20) {
+        fixture.assert_estimate(2.0, 10.0);
+        fixture.now += Duration::from_millis(100);
+        fixture.meter.remove_shard(id, true, fixture.now);
+    }
+}
+
+#[test]
+fn rebuilt_shards_do_not_lower_the_rate() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(20);
+    for _ in 0..50 {
+        fixture.now += Duration::from_millis(100);
+        fixture.meter.record_rebuilt_shard(LENGTH, fixture.now);
+        fixture.commit_bursts(1, 1, 100);
+    }
+    fixture.assert_estimate(2.0, 10.0);
+}
+
+#[test]
+fn stalled_disk_stays_slow_after_its_shards_are_cancelled_and_until_it_commits() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(20);
+    fixture.commit_bursts(20, 1, 250);
+    fixture.now += Duration::from_secs(5);
+    fixture.waiting.drain(..).for_each(|id| fixture.meter.remove_shard(id, false, fixture.now));
+    fixture.assert_estimate(0.0, 0.2);
+    fixture.queue_shards(20);
+    fixture.commit_bursts(8, 1, 250);
+    fixture.assert_estimate(5.0, 4.0);
+}

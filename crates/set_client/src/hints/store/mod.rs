@@ -121,7 +121,7 @@ impl StoreState {
         while self.reserved_bytes + self.count_hint_bytes() > self.limit_bytes {
             let queues = self.queues.iter_mut().filter(|(_, queue)| queue.has_waiting_hint());
             let Some((_, queue)) = queues.min_by_key(|(recipient, queue)| {
-                (queue.is_healthy, self.outages.get_start(**recipient))
+                (queue.is_healthy, self.outages.find_start(**recipient))
             }) else {
                 return false;
             };
@@ -137,12 +137,12 @@ impl StoreState {
         if self.is_draining {
             return MAX_HINT_SHARE_PERCENT;
         }
-        let quiet_time = self.outages.find_latest_start_in_set(recipient).elapsed();
+        let quiet_time = self.outages.compute_quiet_time(recipient);
         let used_bytes = self.count_bytes_of(|_, queue| queue.is_healthy);
         let share = MIN_SHARE
             .max(quiet_time.div_duration_f64(SHARE_GROWTH_TIME))
             .max(used_bytes as f64 / self.limit_bytes as f64 - PRESSURE_THRESHOLD);
-        ((share * 100.0) as u8).min(MAX_HINT_SHARE_PERCENT)
+        ((share * 100.0).round() as u8).min(MAX_HINT_SHARE_PERCENT)
     }
 }
 
@@ -221,7 +221,9 @@ impl HintStore {
     pub fn insert_hint(&self, recipient: Recipient, hint: Hint, is_healthy: bool) -> bool {
         counter!("barrow_hints_created_total").increment(1);
         self.change_state(|state| {
-            state.outages.record_hint(recipient);
+            if !is_healthy {
+                state.outages.record_missed_shard(recipient);
+            }
             let is_new = !state.queues.contains_key(&recipient);
             let charged_bytes = hint.get_length().max(state.limit_bytes / MAX_HINT_COUNT.get());
             let create_queue = || HintQueue::new(recipient.member, is_healthy);
@@ -234,6 +236,9 @@ impl HintStore {
 
     /// Records the health of `recipient`, and removes its hints that are older than `max_age`.
     pub fn review_queue(&self, recipient: Recipient, is_healthy: bool, max_age: Duration) {
+        if is_healthy {
+            self.0.lock().outages.record_recovery(recipient);
+        }
         self.change_queue(recipient, |queue| {
             queue.is_healthy = is_healthy;
             count_discarded_hints("expired", queue.remove_expired_hints(max_age));
@@ -254,6 +259,7 @@ impl HintStore {
             uploads: queue.list_offered_uploads(),
             sending: queue.measure_hints(|is_sending| is_sending),
             share_percent: state.compute_share_percent(recipient),
+            is_stopping: state.is_draining,
         }
     }
 

@@ -14,13 +14,17 @@ fn create_upload(nonce: u64) -> UploadRef {
     UploadRef { register: RegisterId([0; 32]), id: UploadId { number: 1, nonce } }
 }
 
-fn insert_hint(store: &HintStore, member: MemberIndex, nonce: u64, number: PartNumber) {
-    let hint = Hint {
+fn create_hint(nonce: u64, number: PartNumber) -> Hint {
+    Hint {
         upload: create_upload(nonce),
         part: describe_abandonment(number, PartVersion { counter: 1, attempt_id: 1 }),
         frames: vec![vec![0; HINT_BYTES as usize].into()],
-    };
-    store.insert_hint(create_recipient(member), hint, false);
+    }
+}
+
+/// The member is unhealthy.
+fn insert_hint(store: &HintStore, member: MemberIndex, nonce: u64, number: PartNumber) {
+    store.insert_hint(create_recipient(member), create_hint(nonce, number), false);
 }
 
 fn build_offer(store: &HintStore, member: MemberIndex) -> OfferHints {
@@ -140,5 +144,18 @@ async fn share_grows_without_new_faults_and_with_deliverable_hints() {
     insert_hint(&store, 1, 1, 1);
     assert_eq!(build_offer(&store, 0).share_percent, 8);
     store.review_queue(create_recipient(0), true, Duration::MAX);
+    assert_eq!(build_offer(&store, 0).share_percent, 25);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_failure_of_a_member_resets_the_share_but_a_deferred_shard_does_not() {
+    let (store, recipient) = (HintStore::new(100 * HINT_BYTES), create_recipient(0));
+    for number in 1..=4 {
+        insert_hint(&store, 0, 1, number);
+        assert_eq!(build_offer(&store, 0).share_percent, 8);
+        store.review_queue(recipient, true, Duration::MAX);
+        advance(Duration::from_secs(45)).await;
+    }
+    store.insert_hint(create_recipient(1), create_hint(1, 5), true);
     assert_eq!(build_offer(&store, 0).share_percent, 25);
 }

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use barrow_consensus::{StartVector, Tally};
@@ -11,6 +12,7 @@ use barrow_protocol::messages::{Progress, ShardTarget};
 use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other, may_commit};
 use barrow_types::{MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
+use crate::health::SetHealth;
 use crate::health::selection::SetLoad;
 
 /// The time between two calls of [`StreamStates::review_streams`].
@@ -66,6 +68,8 @@ pub struct StreamStates {
     pub part_states: OpeningStates,
     /// By member, the delay that its shard had ahead of it at the opening.
     delays: [Duration; SET_SIZE],
+    /// By member, the backlog of awaited hints for which it has asked to get its shard later.
+    pub deferral_requests: [Option<Duration>; SET_SIZE],
     is_version_final: bool,
     has_full_disk: bool,
     /// The dropped streams that [`Self::take_dropped`] has not returned yet.
@@ -91,6 +95,7 @@ impl StreamStates {
             reopen_counts: [0; SET_SIZE],
             part_states: OpeningStates::default(),
             delays: Default::default(),
+            deferral_requests: Default::default(),
             is_version_final: false,
             has_full_disk: false,
             dropped: MemberSet::EMPTY,
@@ -119,6 +124,20 @@ impl StreamStates {
         }
         self.drop_streams(load.health.slow - load.select_members(self.unfinished, upload));
         Ok(())
+    }
+
+    /// Answers the requests for deferral, the longest backlog first. Drops as many of those streams as 9
+    /// other healthy members allow, if their shard is `retained`, and returns them.
+    pub fn defer_streams(&mut self, health: SetHealth, retained: MemberSet) -> MemberSet {
+        let backlogs = std::mem::take(&mut self.deferral_requests);
+        let healthy = self.unfinished - self.standby - health.slow - health.failed;
+        let spare_count = (healthy | self.committed).len().saturating_sub(WRITE_QUORUM);
+        let mut members =
+            Vec::from_iter((healthy & retained).iter().filter(|&it| backlogs[it].is_some()));
+        members.sort_by_key(|&member| Reverse(backlogs[member]));
+        let deferred = members.into_iter().take(spare_count).collect();
+        self.drop_streams(deferred);
+        deferred
     }
 
     pub fn restart_timeout(&mut self) {

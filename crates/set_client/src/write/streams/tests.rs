@@ -199,3 +199,20 @@ fn standby_stream_starts_only_once_the_quorum_needs_it_and_its_disk_works() {
     commit_shards(&mut states, 1..10, &StartVector::default());
     assert_eq!((states.unfinished, states.take_dropped()), (MemberSet::EMPTY, MemberSet::EMPTY));
 }
+
+#[test]
+fn longest_backlogs_are_deferred_while_nine_healthy_streams_remain_and_the_shard_is_retained() {
+    for (slow, retained, expected) in [
+        (0..0, 0..12, vec![1, 2, 3]),
+        (10..12, 0..12, vec![3]),
+        (9..12, 0..12, vec![]),
+        (0..0, 0..2, vec![0, 1]),
+    ] {
+        let mut states = create_states();
+        (0..4).for_each(|it| states.deferral_requests[it] = Some(REVIEW_INTERVAL * it as u32));
+        let health = SetHealth { slow: slow.collect(), ..SetHealth::default() };
+        let deferred = states.defer_streams(health, retained.collect());
+        assert_eq!(Vec::from_iter(deferred.iter()), expected);
+        assert_eq!((states.unfinished, states.take_dropped()), (!deferred, deferred));
+    }
+}

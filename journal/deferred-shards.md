@@ -1,0 +1,68 @@
+# Holders under a moving fault: deferring new shards
+
+This continues [lagging-disks.md](lagging-disks.md). [The write path](../docs/write-path.md#awaited-hints) has the resulting rules.
+
+## The problem
+
+At [the dense site](time-at-the-dense-site.md), sets with a moving fault reached 65% of their roofline, their Completes took 29 s, and nearly all of
+the site's masters with 9 holders were theirs. Two earlier changes had been guesses, and had not helped.
+
+One set reproduces it. It has 12 clients with masters of 24 to 72 parts on disks that need 107 ms for a shard. One disk at a time
+runs at 1/78 of its speed for 20 to 30 s, optionally beside a dead one. We logged each disk's delay, rate and offered hints four times a second, and
+what each Complete found missing.
+
+| Where the time went | Evidence | Cause |
+|---|---|---|
+| Disks that had returned wrote at 2 to 60% of their rate, and the others at 80% | Their backlog was six times what the write meter counted, while only 46 shards were rebuilt in 90 s | Repair tried each published object once a second while its hints were on their way. Each try read the manifest from a peer, and up to 32 footers |
+| Completes of 30 to 40 s with 11 complete disks | `missing=[0 0 0 5 0 ...]`, repeated until the fault moved on | The newly slow disk still had the last shards queued. It was therefore a candidate, and Complete waited for all candidates |
+| The set paused for each Complete | Disks without hints had empty queues | An awaited disk gave half of its rate to hints, and the set waited for that disk |
+| A slow disk seemed healthy 5 s into its fault | 16 exclusions for 9 faults | Once its shards were cancelled, the meter returned to the rate from before the fault |
+
+The first two are defects. Capped disks charge every read, so a page cache would hide a part of the first.
+
+## The limit
+
+A disk that is out for 25 s at a rate r of the roofline misses 25r s of work, and repays 1 - r of that each second. No order of writes changes that, so
+r is at most 11/12, or 10/11 beside a dead disk. But the order decides *which uploads* the backlog belongs to. Our earlier claim, that 82% and 11
+holders exclude each other, overlooked this: a disk can write an old upload's hints in place of a young upload's new shards, because a part needs only 9.
+
+A model with one tick for each shard and no queues compared the policies over 3,000 s. The fault moves at random.
+
+| Policy | The rig's masters: rate; share with 9, 10, 11 or more holders | Beside a dead disk: rate; share with 9 |
+|---|---|---|
+| Before: wait for disks that lack an eighth, at half speed | 89%; 35, 55, 9% | 76%; 41% |
+| Pause the set for every healthy disk | 68%; 0, 0, 100% | 72%; 0% |
+| **Defer new shards while a Complete waits**, for up to 4 s | 84%; 2, 16, 81% | 78%; 3% |
+| The same for up to 8 s | 82%; 0, 4, 95% | 77%; 0% |
+| That, with the smallest backlog first instead of the oldest upload | 80%; 1, 3, 97% | 74%; 0% |
+| Always defer for older uploads, and wait up to 4 s | 86%; 1, 14, 85% | 81%; 3% |
+
+Always deferring gains 2 or 3 points, but creates 2.4 hints for each part instead of 1.5, and leaves nearly every part with only 9 shards. We did not build it.
+Beside a dead disk and a slow one, no master can have more than 10 holders.
+
+## How the disk asks
+
+| Option | Outcome |
+|---|---|
+| The disk reports a low rate, so that it is lagging | Rejected on paper. The rate's window outlasts the wait by 4 s, and the median falls when many disks do it |
+| A flag in every report | Rejected. It changes the format of every released reply |
+| **A request in the payload of the reply to Open** | It is as fresh as the part, and older gateways never get it. The disk's delay omits awaited hints, so the set's queue needs no change |
+
+## Results
+
+Single runs with windows of 180 to 240 s and parts of 512 KiB. The budget is 512 shards. The first three rows had a random order of faults, and the others a cyclic one.
+
+| Build | Rate; masters with 9, 10, 11 holders | Beside a dead disk |
+|---|---|---|
+| Before | 67%; 14, 11, 1 | 57%; 16, 7, 0 |
+| Both defects fixed, and Complete waits 6 s for any disk | 71%; 2, 8, 15 | 67%; 6, 21, 0 |
+| With deferral | 77%; 11, 10, 6 | 75%; 11, 11, 0 |
+| With the timed I/O window, which lets awaited hints pass the queue, but without deferral | 74%; 0, 8, 22 | 70%; 7, 25, 0 |
+| With deferral | 81%; 4, 13, 20 | 77%; 11, 26, 0 |
+| A wait of 4 s instead of 6 | 82%; 7, 12, 18 | 75%; 19, 15, 0 |
+| Twice the wait for the tenth holder. Dropped | 81%; 3, 11, 22 | 75%; 10, 25, 0 |
+
+## Changed tests
+
+- The unit tests of offers moved to `offers/tests.rs`, and follow the new order and limits. The assertion that a slow disk expects no hints is gone with that rule.
+  `hints_that_a_slow_disk_has_no_capacity_for_do_not_block_its_repair`, which checks its purpose, is unchanged.
