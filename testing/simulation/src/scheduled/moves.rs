@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use barrow_protocol::envelope::{DiskCall, NodeCall};
-use barrow_protocol::messages::{Propose, ReadRevocations, SurveyNode};
+use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
+use barrow_protocol::messages::{
+    ClaimShard, Propose, ReadRevocations, SurveyNode, WriteHint, WriteShard,
+};
 use barrow_protocol::reports::{Health, MoveStatus};
 use barrow_types::{MemberSet, NodeId, SET_SIZE};
 use parking_lot::Mutex;
@@ -98,6 +100,38 @@ fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
         world.network.faults.lock().cut_links.clear();
         wait_until_healthy(workload).await?;
         ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
+        Ok(())
+    })
+}
+
+#[test]
+fn repair_that_has_failed_during_a_partition_is_not_reported_after_it() -> Result<()> {
+    run_test(11, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        for extra_seconds in [0, 15] {
+            wait_until_healthy(workload).await?;
+            let rule = drop_calls(world, |_, call| {
+                [WriteShard::METHOD, WriteHint::METHOD, ClaimShard::METHOD].contains(&call.method)
+                    && call.address.is_some_and(|address| address.member == 11)
+            });
+            upload_master(workload, &workload.keys[0]).await?;
+            sleep(SPARE_DELAY).await;
+            // The last member then has only 7 sources.
+            let (rack, others) = world.nodes.split_at(4);
+            let links =
+                rack.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
+            world.network.faults.lock().cut_links.extend(links);
+            sleep(SPARE_DELAY).await;
+            world.network.rules.remove_rule(rule);
+            sleep(OUTAGE_DURATION + Duration::from_secs(extra_seconds)).await;
+            let administration = world.get_endpoint(set.get_node(11)).node.administration.clone();
+            let is_blocked =
+                async || administration.sample_cluster_status().await.repair.is_blocked;
+            ensure!(is_blocked().await, "the repair has not failed");
+            world.network.faults.lock().cut_links.clear();
+            sleep(Duration::from_secs(12)).await;
+            ensure!(!is_blocked().await, "the repair is still reported as failing");
+        }
         Ok(())
     })
 }
