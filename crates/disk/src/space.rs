@@ -36,7 +36,7 @@ struct State {
 }
 
 impl State {
-    fn has_room(&self, size: u64, purpose: ShardPurpose) -> bool {
+    fn has_free_space(&self, size: u64, purpose: ShardPurpose) -> bool {
         let reserve = get_reserve(self.space);
         let required_bytes = match purpose {
             ShardPurpose::NewData => reserve + size.max(self.refused_size),
@@ -64,17 +64,17 @@ impl SpaceAccount {
     /// Returns the space, and whether the disk is full.
     pub fn get_usage(&self) -> (Space, bool) {
         let state = self.0.lock();
-        (state.space, !state.has_room(0, ShardPurpose::NewData))
+        (state.space, !state.has_free_space(0, ShardPurpose::NewData))
     }
 
-    pub fn has_room_for_shards(&self, purpose: ShardPurpose) -> bool {
-        self.0.lock().has_room(0, purpose)
+    pub fn has_space_for_shards(&self, purpose: ShardPurpose) -> bool {
+        self.0.lock().has_free_space(0, purpose)
     }
 
     pub fn set_space(&self, space: Space) {
         let mut state = self.0.lock();
         state.space = space;
-        if state.has_room(0, ShardPurpose::NewData) {
+        if state.has_free_space(0, ShardPurpose::NewData) {
             (state.refused_size, state.final_growth_bytes) = (0, 0);
         }
     }
@@ -87,7 +87,7 @@ impl SpaceAccount {
         write: impl FnOnce() -> DiskResult<()>,
     ) -> DiskResult<()> {
         let mut state = self.0.lock();
-        if !state.has_room(size, purpose) {
+        if !state.has_free_space(size, purpose) {
             state.refused_size = state.refused_size.max(size);
             return Err(DiskError::Full);
         }
@@ -98,7 +98,7 @@ impl SpaceAccount {
         result
     }
 
-    pub fn has_room_for_metadata(&self) -> bool {
+    pub fn has_space_for_metadata(&self) -> bool {
         self.0.lock().charge_reserve(0).is_ok()
     }
 

@@ -37,16 +37,16 @@ pub fn get_completion_reserve(space: Space) -> u64 {
 impl DiskReport {
     /// Whether the disk is so far from full that the answer may be reused for a second.
     pub fn has_ample_space(&self) -> bool {
-        self.has_room(AMPLE_BYTES)
+        self.has_free_space(AMPLE_BYTES)
     }
 
     /// Whether the disk would accept a shard of `size` bytes.
-    pub fn has_room(&self, size: u64) -> bool {
+    pub fn has_free_space(&self, size: u64) -> bool {
         !self.is_full && self.space.available_bytes > get_reserve(self.space) + size
     }
 
     /// Whether a Complete can rebuild shards of `size` bytes in total.
-    pub fn has_room_for_completion(&self, size: u64) -> bool {
+    pub fn has_space_for_completion(&self, size: u64) -> bool {
         size == 0 || self.space.available_bytes > get_completion_reserve(self.space) + size
     }
 
@@ -75,7 +75,7 @@ impl DiskReport {
 
     /// Whether a delete marker above an object with `shard_size` bytes on this disk leaves room for
     /// deletions. The markers of a whole disk of large objects fit into an eighth of the reserve.
-    pub fn has_room_for_marker(&self, shard_size: u64) -> bool {
+    pub fn has_space_for_marker(&self, shard_size: u64) -> bool {
         let object_count = self.space.total_bytes / shard_size.max(1);
         !self.is_reserve_critical()
             || object_count.saturating_mul(DELETE_MARKER_BYTES.get()) <= get_reserve(self.space) / 8

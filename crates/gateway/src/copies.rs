@@ -18,7 +18,7 @@ impl Gateway {
         destination: &Destination,
         result: &CopyResult,
     ) -> Result<KeyRecord, StoreError> {
-        let record_copy = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
+        let record_copy = |record: &mut KeyRecord, policy: &WritePolicy, view: &NoncurrentView| {
             record.record_copy(destination, result, policy, view).map(|()| record.clone())
         };
         let id = Some(result.version);

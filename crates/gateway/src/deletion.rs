@@ -2,8 +2,8 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, ChangeSource, CompletionEpoch, DeleteRequest, Deletion, Effect, IdReuse,
-    Invocation, KeyError, KeyRecord, WriteConditions, WritePolicy,
+    ChangeSource, CompletionEpoch, DeleteRequest, Deletion, Effect, IdReuse, Invocation, KeyError,
+    KeyRecord, NoncurrentView, WriteConditions, WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, UploadId, VersionId};
@@ -22,7 +22,7 @@ impl Gateway {
         invocation: Option<Invocation>,
     ) -> Result<Deletion, StoreError> {
         let attempt = DeleteAttempt { request, invocation };
-        let delete = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
+        let delete = |record: &mut KeyRecord, policy: &WritePolicy, view: &NoncurrentView| {
             attempt.apply_deletion(record, policy, view, None)
         };
         let result = if request.expected.is_some() {
@@ -42,7 +42,7 @@ impl Gateway {
             };
             // Even without an object this is a change, so that no earlier undecided write succeeds
             // later.
-            let view = &ArchiveView::default();
+            let view = &NoncurrentView::default();
             self.change_key(key, |record| delete(record, &policy.get_policy(), view)).await?.1
         };
         match result {
@@ -70,7 +70,7 @@ impl Gateway {
             let policy = self.read_policy(&key).await;
             let finish = |record: &mut KeyRecord| {
                 let result = policy.clone().map(|policy| {
-                    let view = &ArchiveView::default();
+                    let view = &NoncurrentView::default();
                     attempt.apply_deletion(record, &policy.get_policy(), view, Some((id, epoch)))
                 });
                 _ = record.abort_upload(id);
@@ -97,7 +97,7 @@ impl DeleteAttempt<'_> {
         self,
         record: &mut KeyRecord,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
         let delete = |record: &mut KeyRecord| {

@@ -40,7 +40,8 @@ impl Gateway {
         set: &SetClient,
     ) -> Result<Option<Forward>, StoreError> {
         let claim = self.locate_home(key).with_set(set.clone());
-        let generation = claim.change_record_idempotently(KeyRecord::cancel_invitation).await?;
+        let generation =
+            claim.change_record_idempotently(KeyRecord::cancel_prepared_transfer).await?;
         Ok(generation.map(|generation| Forward { set: set.id, generation }))
     }
 
@@ -79,10 +80,10 @@ impl Gateway {
             };
             // A new generation voids any release that the predecessor has given.
             let generation = Generation(self.environment.generate_u64());
-            let invite = |record: &mut KeyRecord| {
-                record.invite_lost_key(key, home.home, previous, generation)
+            let prepare = |record: &mut KeyRecord| {
+                record.prepare_lost_key_transfer(key, home.home, previous, generation)
             };
-            let Some((transfer, generation)) = target.change_record_idempotently(invite).await?
+            let Some((transfer, generation)) = target.change_record_idempotently(prepare).await?
             else {
                 return Ok(Some(target));
             };
@@ -93,7 +94,7 @@ impl Gateway {
             };
             if let Some(handover) = home.change_record_idempotently(transfer_key).await? {
                 let adopt = |record: &mut KeyRecord| {
-                    record.adopt_key(&handover);
+                    record.commit_transfer(&handover);
                     target.is_owner(record)
                 };
                 if target.change_record_idempotently(adopt).await? {

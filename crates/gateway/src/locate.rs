@@ -192,7 +192,7 @@ impl Gateway {
                 Route::Forward(handover) => {
                     let key = self.follow_forward(home, handover.forward).await?;
                     let adopt_and_change = |record: &mut KeyRecord| {
-                        record.adopt_key(&handover);
+                        record.commit_transfer(&handover);
                         if key.is_owner(record) {
                             Ok(change(record))
                         } else {

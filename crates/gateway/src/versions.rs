@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, AttributeChange, Effect, Invocation, KeyError, KeyRecord, SignedRequest, Version,
-    VersionLabel, VersionRecord, WritePolicy,
+    AttributeChange, Effect, Invocation, KeyError, KeyRecord, NoncurrentView, SignedRequest,
+    Version, VersionLabel, VersionRecord, WritePolicy,
 };
 use barrow_set_client::Retry;
 use barrow_types::{ObjectKey, VersionId};
@@ -42,7 +42,7 @@ impl Gateway {
     ) -> Result<Option<VersionId>, StoreError> {
         // An id that a client reuses for another change must not suppress that.
         let invocation = invocation.map(|it| it.with_detail(change));
-        let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
+        let apply = |record: &mut KeyRecord, policy: &WritePolicy, view: &NoncurrentView| {
             let change_once = |record: &mut KeyRecord| {
                 let label = record.apply_in_order(request, &(id, change), |record| {
                     record.change_attributes(id, change, policy, view)
@@ -63,7 +63,9 @@ impl Gateway {
         name: &ObjectKey,
         id: Option<VersionId>,
         kind: ChangeKind,
-        change: impl Fn(&mut KeyRecord, &WritePolicy, &ArchiveView) -> Result<T, KeyError> + Send + Sync,
+        change: impl Fn(&mut KeyRecord, &WritePolicy, &NoncurrentView) -> Result<T, KeyError>
+        + Send
+        + Sync,
     ) -> Result<Result<T, KeyError>, StoreError> {
         let mut retry = Retry::new(&self.environment, "changing the version", VIEW_RETRY_TIMEOUT);
         loop {
@@ -143,7 +145,7 @@ impl Gateway {
         Ok(labels)
     }
 
-    /// Returns the value of [`ArchiveView::newest`], or `None` if that version has just been deleted.
+    /// Returns the value of [`NoncurrentView::newest`], or `None` if that version has just been deleted.
     async fn read_newest_archived(
         &self,
         key: &LocatedKey,

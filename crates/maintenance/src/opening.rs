@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use barrow_disk::ServiceRate;
 use barrow_protocol::reports::{DiskStatus, SCRUB_WORKER, ScrubStatus};
-use barrow_replica::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening, Replica};
+use barrow_replica::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, OpenMember, Replica};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 
@@ -14,7 +14,7 @@ use crate::repair::run_repair;
 use crate::scrub::run_scrub;
 use crate::set_summary::gauges::export_set_gauges;
 
-impl Opening for MaintainedReplica {
+impl OpenMember for MaintainedReplica {
     fn get_replica(&self) -> &Arc<Replica> {
         &self.replica
     }

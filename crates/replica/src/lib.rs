@@ -43,4 +43,4 @@ pub use handler::{DiskHandler, NodeHandler, StreamHandler};
 pub use index_scan::{create_name_visitor, list_open_uploads, scan_names, scan_names_within};
 pub use replica::{RepairListener, Replica};
 pub use shard_copy::{CopyError, ShardCopier, SourceReads};
-pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, Opening, get_labelled_position};
+pub use slot::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, OpenMember, get_labelled_position};

@@ -66,7 +66,7 @@ pub struct ClosedDisk {
 }
 
 /// One opening of a disk: its [`Replica`], and whatever else lives as long.
-pub trait Opening: Send + Sync + 'static {
+pub trait OpenMember: Send + Sync + 'static {
     fn get_replica(&self) -> &Arc<Replica>;
     /// Starts the background work other than the replica's own. It ends when the handles are dropped.
     fn start_workers(self: &Arc<Self>) -> Vec<RemoteHandle<()>>;
@@ -96,7 +96,7 @@ struct Transition {
     reset_attempt: Option<ResetAttempt>,
 }
 
-impl<O: Opening> DiskSlot<O> {
+impl<O: OpenMember> DiskSlot<O> {
     pub fn new(cluster: Arc<Cluster>, id: DiskId, volume: Volume) -> Self {
         Self {
             id,
@@ -380,7 +380,7 @@ impl<O: Opening> DiskSlot<O> {
 }
 
 /// Runs the disk's tasks until it must be reopened.
-async fn serve_disk(opening: &Arc<impl Opening>) -> ClosedDisk {
+async fn serve_disk(opening: &Arc<impl OpenMember>) -> ClosedDisk {
     let replica = opening.get_replica();
     let _own_tasks = [
         replica.environment.spawn_scoped(keep_caught_up(replica.clone())),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, FileRetention, KeyRecord, Version, VersionLabel, VersionRecord, VersionUpdate,
+    FileRetention, KeyRecord, NoncurrentView, Version, VersionLabel, VersionRecord, VersionUpdate,
 };
 use barrow_types::{ObjectKey, RegisterId, Timestamp, UploadRef, VersionId, mark_rare_branch};
 use futures::future::join_all;
@@ -30,7 +30,7 @@ impl SetClient {
         upload: UploadRef,
     ) -> Result<Option<Version>, StoreError> {
         if let id @ Some(_) = record.find_held_id(upload.id) {
-            return Ok(record.find_version(id, &ArchiveView::default())?);
+            return Ok(record.find_version(id, &NoncurrentView::default())?);
         }
         let archived: VersionRecord = self.read_register(upload.get_version_register()).await?;
         Ok(archived.into_version())
@@ -43,7 +43,7 @@ impl SetClient {
         register: RegisterId,
         record: &mut KeyRecord,
         id: Option<VersionId>,
-    ) -> Result<ArchiveView, StoreError> {
+    ) -> Result<NoncurrentView, StoreError> {
         let mut target = None;
         while let Some(upload) = record.find_archived_upload(id) {
             // A deleted version never returns, so the second read of the record confirms it.
@@ -61,7 +61,7 @@ impl SetClient {
             mark_rare_branch!("a null version is replaced between the two reads of a lookup");
             *record = self.read_register(register).await?;
         }
-        Ok(ArchiveView { eviction_count: record.get_eviction_count(), target, newest: None })
+        Ok(NoncurrentView { eviction_count: record.get_eviction_count(), target, newest: None })
     }
 
     /// Applies the deletion rule to values that 9 members have accepted.

@@ -58,7 +58,7 @@ impl RecordWriter {
         let mut slices =
             slices.iter().map(|slice| &**slice).filter(|slice| !slice.is_empty()).peekable();
         let mut queued_size = 0;
-        while slices.peek().is_some() && self.has_room_for_record() {
+        while slices.peek().is_some() && self.has_space_for_record() {
             // The key update is itself a record of the old key.
             if self.cipher.sequence_number + 1 >= record_limit {
                 self.queue_key_update(session)?;
@@ -84,7 +84,7 @@ impl RecordWriter {
     }
 
     /// The size limit of a record leaves room for a key update ahead of one without padding.
-    fn has_room_for_record(&self) -> bool {
+    fn has_space_for_record(&self) -> bool {
         self.batch
             .as_ref()
             .is_none_or(|batch| batch.unsent.end + MAX_RECORD_SIZE <= batch.buffer.len())

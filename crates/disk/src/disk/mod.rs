@@ -228,7 +228,7 @@ impl Disk {
                 disk.0.closed.cancel();
             }
             disk.0.space.set_space(file_system.get_space()?);
-            if disk.0.space.has_room_for_metadata() && disk.0.probes.check_writes().is_ok() {
+            if disk.0.space.has_space_for_metadata() && disk.0.probes.check_writes().is_ok() {
                 disk.0.registers.end_frozen_opening();
             }
             disk.remove_abandoned_files();

@@ -68,7 +68,7 @@ impl Gateway {
                     error => error,
                 };
                 let owner = self.guess_owner(key, None);
-                let needs_other_set = owner.set.lacks_room(space.bytes).await
+                let needs_other_set = owner.set.lacks_space(space.bytes).await
                     || space.waits_for_space && owner.set.is_free_fraction_below(HEADROOM_FRACTION);
                 if needs_other_set && cause.is_transient() {
                     return Err(cause);
@@ -153,7 +153,7 @@ impl Gateway {
         }
         if has_only_hidden_state(&record)
             && self.cluster.count_active_sets() > 1
-            && owner.set.lacks_room(space.bytes).await
+            && owner.set.lacks_space(space.bytes).await
         {
             Box::pin(self.remove_hidden_state(&owner, &record)).await?;
             record = owner.read_record().await?;
@@ -185,10 +185,10 @@ impl Gateway {
         if target.id != home.set.id {
             self.confirm_activation(&target).await?;
             let generation = Generation(self.environment.generate_u64());
-            let invite =
-                |record: &mut KeyRecord| record.invite_key(&home.name, home.home, generation);
+            let prepare =
+                |record: &mut KeyRecord| record.prepare_transfer(&home.name, home.home, generation);
             let set = target.id;
-            let Some(generation) = home.with_set(target).change_record(invite).await? else {
+            let Some(generation) = home.with_set(target).change_record(prepare).await? else {
                 return Err(StoreError::Contended);
             };
             forward = Some(Forward { set, generation });
@@ -248,7 +248,7 @@ impl Gateway {
 
 /// Returns whether `set` lacks room for `size` bytes, or has only its headroom left.
 async fn is_short_of_space(set: &SetClient, size: u64) -> bool {
-    set.lacks_room(size).await || set.is_free_fraction_below(HEADROOM_FRACTION)
+    set.lacks_space(size).await || set.is_free_fraction_below(HEADROOM_FRACTION)
 }
 
 /// Returns whether clients see an empty key, although `record` has PutObjects or unflushed deletions.

@@ -5,7 +5,7 @@
 mod tests;
 
 use barrow_protocol::records::{
-    ArchiveView, CompletionEpoch, Effect, Invocation, KeyError, KeyRecord, PartListDigest,
+    CompletionEpoch, Effect, Invocation, KeyError, KeyRecord, NoncurrentView, PartListDigest,
     PublishedObject, WriteConditions, WritePolicy,
 };
 use barrow_types::{
@@ -27,7 +27,7 @@ pub struct PutAttempt {
 #[derive(Default)]
 pub(crate) struct PutView {
     /// Has the version that [`PutRequest::source`] names.
-    pub archive: ArchiveView,
+    pub archive: NoncurrentView,
     /// [`KeyRecord::find_first_identical`] of an object that has been compared with the body, and whether
     /// all bytes are equal. Concurrent repetitions thus do not outdate each other's comparisons.
     pub comparison: Option<(UploadId, bool)>,
@@ -130,7 +130,7 @@ impl PutRequest {
         &self,
         record: &KeyRecord,
         copy: &mut ObjectInfo,
-        archive: &ArchiveView,
+        archive: &NoncurrentView,
     ) -> Result<(), KeyError> {
         let Some(source) = self.source else { return Ok(()) };
         let object = record.find_version(source.id, archive)?.and_then(|version| version.object);

@@ -11,7 +11,7 @@ use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::DiskScan;
 use barrow_protocol::records::{
-    ArchiveView, BucketInfo, DeleteRequest, SpaceDemand, WritePolicy, format_unflushed_scope,
+    BucketInfo, DeleteRequest, NoncurrentView, SpaceDemand, WritePolicy, format_unflushed_scope,
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::scan_names;
@@ -46,7 +46,7 @@ impl<'a> MarkerBudget<'a> {
         _ = record.delete_version(
             &DeleteRequest::default(),
             &policy,
-            &ArchiveView::default(),
+            &NoncurrentView::default(),
             None,
         );
         let limit = match SpaceDemand::from_key_change(&previous, &record) {

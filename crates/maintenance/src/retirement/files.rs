@@ -301,7 +301,7 @@ impl<'a> ObjectFiles<'a> {
         let set = self.set;
         match holders.len() {
             WRITE_QUORUM.. => Ok(()),
-            _ if set.lacks_room(part.size).await => Err(StoreError::StorageFull { set: set.id }),
+            _ if set.lacks_space(part.size).await => Err(StoreError::StorageFull { set: set.id }),
             holder_count => Err(StoreError::from_write_quorum(set.id, holder_count)),
         }
     }

@@ -11,8 +11,8 @@ use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
-    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, ArchiveView, KeyRecord, RegisterRecord, RetiredVersion,
-    Version, VersionRecord, decode_record, format_version_key,
+    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, KeyRecord, NoncurrentView, RegisterRecord,
+    RetiredVersion, Version, VersionRecord, decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{Cluster, SetClient};
@@ -218,7 +218,7 @@ pub(super) async fn read_key(
     key: &ObjectKey,
 ) -> Result<(KeyRecord, Vec<RetiredVersion>), StoreError> {
     let record: KeyRecord = read_record(members, RegisterId::for_key(key)).await?;
-    let current = record.find_version(None, &ArchiveView::default())?;
+    let current = record.find_version(None, &NoncurrentView::default())?;
     let mut noncurrent =
         Vec::from_iter(record.get_updates().iter().filter_map(|update| update.version.clone()));
     noncurrent.retain(|version| Some(&version.label) != record.get_current_label());

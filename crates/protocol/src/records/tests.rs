@@ -160,10 +160,10 @@ fn transitions_that_violate_an_invariant_are_detected() -> Result<(), KeyError> 
     assert_eq!(open.check_transition(&aborted), Err("an ended upload stays ended"));
     assert_eq!(KeyRecord::default().check_transition(&open), Err("upload numbers only rise"));
 
-    let mut invited = KeyRecord::default();
-    invited.invite_key(open.get_key(), SetId(0), Generation(1));
-    create_upload(&mut invited)?;
-    let violation = invited.check_transition(&KeyRecord::default());
+    let mut prepared = KeyRecord::default();
+    prepared.prepare_transfer(open.get_key(), SetId(0), Generation(1));
+    create_upload(&mut prepared)?;
+    let violation = prepared.check_transition(&KeyRecord::default());
     assert_eq!(violation, Err("only the owner has versions or uploads"));
 
     // No bucket has this policy, under which a write replaces a locked object.

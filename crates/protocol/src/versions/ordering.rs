@@ -1,11 +1,11 @@
 //! The rules that let the last acknowledged body win, and keep a delayed request from being that.
 //!
 //! An attempt is acknowledged only while no other content has won above it. So it must outrank
-//! every *rival*, which is a current attempt with other content, or else be refused. A refusal is
+//! every *conflict*, which is a current attempt with other content, or else be refused. A refusal is
 //! always safe: a client that still waits sends its body again, and one that has left does not.
 //!
-//! A *predecessor* is a rival that may have won before the attempt opened its streams. Every other
-//! rival *overlaps* it. The `modified` of an attempt is the signing time in its headers, or else
+//! A *predecessor* is a conflict that may have won before the attempt opened its streams. Every other
+//! conflict *overlaps* it. The `modified` of an attempt is the signing time in its headers, or else
 //! the end of its body.
 
 use std::time::Duration;
@@ -76,19 +76,19 @@ impl RequestTiming {
     }
 
     /// A request whose own time is right can tell that one in the future is from a wrong clock.
-    fn trusts_time_of(&self, rival: &PartInfo) -> bool {
-        rival.modified <= self.max_signing_time
+    fn trusts_time_of(&self, conflict: &PartInfo) -> bool {
+        conflict.modified <= self.max_signing_time
             || self.arrival.get_distance(self.get_sending_time()) >= CLOCK_TOLERANCE
     }
 }
 
-/// Whether an attempt may outrank its rivals, in ascending order of caution.
+/// Whether an attempt may outrank its conflicts, in ascending order of caution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Precedence {
     Immediate,
     /// Its client may have left, which a closing connection would show within seconds.
     AfterDelay,
-    /// Its client has probably given up on it, and sent a rival.
+    /// Its client has probably given up on it, and sent other content.
     Stale,
 }
 
@@ -124,24 +124,25 @@ impl OpeningStates {
         let mut evidence = collect_evidence(&inventories);
         evidence.retain(|it| Some(it.info.version) <= last_predecessor);
         let is_late = timing.get_transit_time() >= CLOCK_TOLERANCE;
-        let compare = |rival: &PartInfo| match timing.signing_time {
-            SigningTime::Header(time) if is_earlier_second(time, rival.modified) => {
+        let compare = |conflict: &PartInfo| match timing.signing_time {
+            SigningTime::Header(time) if is_earlier_second(time, conflict.modified) => {
                 Precedence::Stale
             }
-            SigningTime::Header(time) if is_late && !is_earlier_second(rival.modified, time) => {
+            SigningTime::Header(time) if is_late && !is_earlier_second(conflict.modified, time) => {
                 Precedence::Stale
             }
             SigningTime::Header(time) if !is_late && time <= timing.arrival => {
                 Precedence::Immediate
             }
             SigningTime::Url(time)
-                if is_earlier_second(time, rival.modified) && !follows_url_of(time, rival) =>
+                if is_earlier_second(time, conflict.modified)
+                    && !follows_url_of(time, conflict) =>
             {
                 Precedence::Stale
             }
             _ => Precedence::AfterDelay,
         };
-        compare_with_rivals(part, timing, &evidence, &inventories, compare)
+        compare_with_conflicts(part, timing, &evidence, &inventories, compare)
     }
 
     /// Returns the members on which the client's request `version` has a stream.
@@ -165,25 +166,25 @@ pub fn compare_with_overlaps(
     let sending_time = timing.get_sending_time();
     let may_have_timed_out = timing.age >= MIN_CLIENT_TIMEOUT
         || timing.get_transit_time() + timing.age >= CLOCK_TOLERANCE;
-    let compare = |rival: &PartInfo| {
-        if Some(rival.version) <= last_predecessor
-            || is_earlier_second(rival.modified, sending_time)
+    let compare = |conflict: &PartInfo| {
+        if Some(conflict.version) <= last_predecessor
+            || is_earlier_second(conflict.modified, sending_time)
         {
             Precedence::Immediate
-        } else if may_have_timed_out && is_earlier_second(sending_time, rival.modified) {
+        } else if may_have_timed_out && is_earlier_second(sending_time, conflict.modified) {
             Precedence::Stale
         } else {
             Precedence::AfterDelay
         }
     };
-    compare_with_rivals(part, timing, &collect_evidence(inventories), inventories, compare)
+    compare_with_conflicts(part, timing, &collect_evidence(inventories), inventories, compare)
 }
 
-/// Returns the most cautious result of `compare` for the rivals of `part` in `evidence`.
+/// Returns the most cautious result of `compare` for the conflicts of `part` in `evidence`.
 ///
 /// A request that follows the refusal of the same content, in a later second, is not stale: its
 /// client is still sending.
-fn compare_with_rivals(
+fn compare_with_conflicts(
     part: &PartInfo,
     timing: &RequestTiming,
     evidence: &[Evidence],
@@ -195,10 +196,10 @@ fn compare_with_rivals(
         .map(|refusal| refusal.version)
         .max();
     let attempts = Attempts { all: evidence, silent: find_silent(inventories) };
-    let rivals = attempts.iterate_current().filter(|other| !has_same_content(other, part));
-    let results = rivals.map(|rival| {
-        let may_be_stale = last_refusal < Some(rival.version) && timing.trusts_time_of(rival);
-        compare(rival).min(if may_be_stale { Precedence::Stale } else { Precedence::AfterDelay })
+    let conflicts = attempts.iterate_current().filter(|other| !has_same_content(other, part));
+    let results = conflicts.map(|conflict| {
+        let may_be_stale = last_refusal < Some(conflict.version) && timing.trusts_time_of(conflict);
+        compare(conflict).min(if may_be_stale { Precedence::Stale } else { Precedence::AfterDelay })
     });
     results.max().unwrap_or(Precedence::Immediate)
 }
@@ -255,10 +256,10 @@ pub fn build_version_above(version: PartVersion, random: u64) -> PartVersion {
     }
 }
 
-/// Returns whether `rival` came with a URL that was signed at `time` or shortly before.
-fn follows_url_of(time: Timestamp, rival: &PartInfo) -> bool {
-    let rival_second = rival.version.attempt_id >> (u64::BITS - URL_TIME_BITS);
-    (time.0 / 1000).wrapping_sub(rival_second) % (1 << URL_TIME_BITS) <= MAX_CLOCK_LAG_SECONDS
+/// Returns whether `conflict` came with a URL that was signed at `time` or shortly before.
+fn follows_url_of(time: Timestamp, conflict: &PartInfo) -> bool {
+    let conflict_second = conflict.version.attempt_id >> (u64::BITS - URL_TIME_BITS);
+    (time.0 / 1000).wrapping_sub(conflict_second) % (1 << URL_TIME_BITS) <= MAX_CLOCK_LAG_SECONDS
 }
 
 /// Signatures state whole seconds, so two requests of the same second have no order.

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use barrow_protocol::records::{
-    ArchiveView, AttributeChange, DeleteRequest, ExpectedVersion, FileOwners, FileRetention,
-    KeyError, KeyRecord, RegisterRecord, Version, VersionLabel, VersionRecord, VersionUpdate,
+    AttributeChange, DeleteRequest, ExpectedVersion, FileOwners, FileRetention, KeyError,
+    KeyRecord, NoncurrentView, RegisterRecord, Version, VersionLabel, VersionRecord, VersionUpdate,
     Versioning, VersioningState, VersioningStatus, WriteConditions, WritePolicy,
 };
 use barrow_types::{ManifestHash, NodeId, ObjectKey, Timestamp, UploadId};
@@ -72,7 +72,7 @@ const INITIAL_TIME: Timestamp = Timestamp(1);
 enum Step {
     ReadKey,
     ReadRegisters(Box<KeyRecord>),
-    Swap(Box<ArchiveView>),
+    Swap(Box<NoncurrentView>),
     FinishSweep(Option<FileRetention>),
     Ended,
 }
@@ -132,7 +132,7 @@ impl State {
     }
 
     /// Reads what the gateway reads after it has read `record`.
-    fn read_view(&self, record: &KeyRecord, label: VersionLabel) -> ArchiveView {
+    fn read_view(&self, record: &KeyRecord, label: VersionLabel) -> NoncurrentView {
         let id = label.get_version_id();
         let read_target = |upload| (upload, self.read_register(upload).into_version());
         let is_candidate = |version: &Version| {
@@ -141,14 +141,14 @@ impl State {
         };
         let archived = self.registers.values().filter_map(|it| it.clone().into_version());
         let newest = archived.filter(is_candidate).max_by_key(|version| version.label.sequence);
-        ArchiveView {
+        NoncurrentView {
             eviction_count: record.get_eviction_count(),
             target: record.find_archived_upload(Some(id)).map(read_target),
             newest: record.needs_previous_version(id).then_some(newest),
         }
     }
 
-    fn run_swap(&mut self, operation: Operation, view: &ArchiveView) -> Result<(), KeyError> {
+    fn run_swap(&mut self, operation: Operation, view: &NoncurrentView) -> Result<(), KeyError> {
         let policy = &create_policy(2, VersioningStatus::Enabled, Timestamp(2));
         match operation {
             Put => self.put_object(policy),
@@ -258,7 +258,7 @@ impl State {
     fn look_up_version(&self, label: VersionLabel) -> (Option<Version>, FileRetention) {
         let register = self.read_register(label.upload);
         let retention = self.key.find_retention(label.upload).unwrap_or(register.get_retention());
-        let view = ArchiveView {
+        let view = NoncurrentView {
             eviction_count: self.key.get_eviction_count(),
             target: Some((label.upload, register.into_version())),
             newest: None,

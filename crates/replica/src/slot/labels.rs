@@ -7,7 +7,7 @@ use barrow_types::encoding::{Versioned, decode_value, encode_value};
 use barrow_types::version::ClusterVersion;
 use barrow_types::{Incarnation, MemberIndex, Membership, Role, SetId};
 
-use super::{ClosedDisk, DiskSlot, Opening};
+use super::{ClosedDisk, DiskSlot, OpenMember};
 
 /// Returns the set and the member whose files a disk has. `map` is the one in its `label`.
 pub fn get_labelled_position(label: &Label, map: &ClusterMap) -> (SetId, MemberIndex) {
@@ -18,7 +18,7 @@ fn refuse_as_foreign(reason: impl ToString) -> ClosedDisk {
     ClosedDisk::new(DiskState::Foreign, reason)
 }
 
-impl<O: Opening> DiskSlot<O> {
+impl<O: OpenMember> DiskSlot<O> {
     /// Adopts the version and the retirements in the disk's label. Returns the label and its map, if
     /// the disk is of this cluster.
     pub async fn load_label(&self) -> Option<(Label, ClusterMap)> {

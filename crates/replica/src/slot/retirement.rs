@@ -8,7 +8,7 @@ use barrow_protocol::messages::{ResetAttempt, ResetDiskState, RetireDisk};
 use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
 use barrow_types::{Retirements, Role, SetGeneration, SetId};
 
-use super::{ClosedDisk, DiskSlot, Opening};
+use super::{ClosedDisk, DiskSlot, OpenMember};
 
 impl From<ClosedDisk> for DiskError {
     fn from(ClosedDisk { state, reason, .. }: ClosedDisk) -> Self {
@@ -16,7 +16,7 @@ impl From<ClosedDisk> for DiskError {
     }
 }
 
-impl<O: Opening> DiskSlot<O> {
+impl<O: OpenMember> DiskSlot<O> {
     fn require_role(&self) -> DiskResult<Role> {
         let reason = "its member has moved to another disk; repeat the command";
         self.get_role().ok_or_else(|| DiskError::InvalidArgument(reason.into()))

@@ -25,9 +25,9 @@ impl Replica {
             return Ok(());
         }
         let is_newest = self.record_competing_upload(upload);
-        if report.has_room(self.disk.count_announced_bytes(STALL_TIMEOUT)) {
+        if report.has_free_space(self.disk.count_announced_bytes(STALL_TIMEOUT)) {
             Ok(())
-        } else if is_newest && !report.has_room(shard.get_remaining_bytes()) {
+        } else if is_newest && !report.has_free_space(shard.get_remaining_bytes()) {
             Err(DiskError::Full)
         } else {
             Err(DiskError::Overloaded)

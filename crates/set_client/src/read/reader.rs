@@ -246,8 +246,8 @@ fn choose_window_size(
     if is_demand {
         return Some(size.min(headroom.demand_bytes));
     }
-    let has_room = size.min(headroom.read_ahead_bytes) == STANDARD_WINDOW_BYTES;
-    (has_room && bytes_in_flight < allowed_bytes.min(READ_AHEAD_BYTES)).then_some(size)
+    let has_free_buffer = size.min(headroom.read_ahead_bytes) == STANDARD_WINDOW_BYTES;
+    (has_free_buffer && bytes_in_flight < allowed_bytes.min(READ_AHEAD_BYTES)).then_some(size)
 }
 
 /// Returns the allowance after the consumer took `duration` for `size` bytes. It grows gradually while

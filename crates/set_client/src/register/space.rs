@@ -73,11 +73,11 @@ impl SetClient {
             SpaceDemand::VersionRegister => report.is_reserve_low(),
             SpaceDemand::DeleteMarker { .. } if is_expiry => false,
             SpaceDemand::DeleteMarker { shard_size } | SpaceDemand::Answer { shard_size } => {
-                !report.has_room_for_marker(shard_size)
+                !report.has_space_for_marker(shard_size)
             }
             SpaceDemand::NewData => report.is_full,
             SpaceDemand::Shards { size, holders } => {
-                !holders.contains(*member) && !report.has_room(size)
+                !holders.contains(*member) && !report.has_free_space(size)
             }
         });
         if full_disks.count() > MAX_FULL_DISKS {
@@ -91,7 +91,7 @@ impl SetClient {
     /// `None` if by the last reports the set accepts such markers from any client.
     pub fn find_marker_limit(&self, shard_size: u64) -> Option<u64> {
         let reports = self.list_scarce_reports(!self.get_health().failed);
-        let full_disks = reports.iter().filter(|(_, it)| !it.has_room_for_marker(shard_size));
+        let full_disks = reports.iter().filter(|(_, it)| !it.has_space_for_marker(shard_size));
         let mut limits = Vec::from_iter(full_disks.map(|(_, report)| report.get_marker_limit()));
         limits.sort_unstable();
         limits.get(MAX_FULL_DISKS).copied()
@@ -99,7 +99,7 @@ impl SetClient {
 
     /// Returns whether the set may be unable to store a part of `size` bytes beside a few others
     /// that it is receiving. It needs no message while the set is far from full.
-    pub async fn lacks_room(&self, size: u64) -> bool {
+    pub async fn lacks_space(&self, size: u64) -> bool {
         self.count_full_disks(size).await > MAX_FULL_DISKS
     }
 
@@ -134,14 +134,14 @@ impl SetClient {
         members: MemberSet,
         parts: &[ResolvedPart],
     ) -> MemberSet {
-        let lacks_room = |&(member, ref report): &(MemberIndex, DiskReport)| {
+        let lacks_space = |&(member, ref report): &(MemberIndex, DiskReport)| {
             // The replacement of a discarded shard takes no further space.
             let missing =
                 parts.iter().filter(|it| !(it.get_sources() | it.pending).contains(member));
             let size = missing.map(|it| PartLayout::new(it.info.size).get_shard_length()).sum();
-            !report.has_room_for_completion(size)
+            !report.has_space_for_completion(size)
         };
-        self.list_scarce_reports(members).into_iter().filter(lacks_room).map(|it| it.0).collect()
+        self.list_scarce_reports(members).into_iter().filter(lacks_space).map(|it| it.0).collect()
     }
 
     /// Returns the members without ample space. It may omit a single one.
@@ -192,6 +192,6 @@ impl SetClient {
 
 fn select_full_members(reports: &[(MemberIndex, DiskReport)], part_size: u64) -> MemberSet {
     let required_bytes = PartLayout::new(part_size).get_shard_length() * CONCURRENT_PART_COUNT;
-    let full_disks = reports.iter().filter(|(_, report)| !report.has_room(required_bytes));
+    let full_disks = reports.iter().filter(|(_, report)| !report.has_free_space(required_bytes));
     full_disks.map(|&(member, _)| member).collect()
 }

@@ -118,7 +118,7 @@ impl Disk {
         purpose: ShardPurpose,
     ) -> DiskResult<ShardWriter> {
         self.check_available()?;
-        if !self.0.space.has_room_for_shards(purpose) {
+        if !self.0.space.has_space_for_shards(purpose) {
             return Err(DiskError::Full);
         }
         let memory = &self.0.io.get_accounts().shard_bytes;

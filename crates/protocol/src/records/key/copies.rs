@@ -5,7 +5,7 @@
 
 use barrow_types::{NodeId, Timestamp, VersionId, mark_rare_branch};
 
-use super::{ArchiveView, KeyError, KeyRecord};
+use super::{KeyError, KeyRecord, NoncurrentView};
 use crate::records::delivery::{
     ChangeSource, CopyQueue, CopyReason, CopyState, Destination, EventKind, ExistingScan,
     ExistingSelection, PendingCopy, QueueClaim, RemoteUpload, select_destinations,
@@ -112,7 +112,7 @@ impl KeyRecord {
         destination: &Destination,
         result: &CopyResult,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<(), KeyError> {
         let version = self.find_version(Some(result.version), view)?;
         if result.is_remote_current {
@@ -138,7 +138,7 @@ impl KeyRecord {
         destination: &Destination,
         reason: CopyReason,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<(), KeyError> {
         if let Some(mut version) = self.find_version(Some(id), view)? {
             self.queue_version(&mut version, destination, reason, policy);

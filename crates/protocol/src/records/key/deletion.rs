@@ -3,7 +3,7 @@
 use barrow_types::{Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
-use super::history::ArchiveView;
+use super::history::NoncurrentView;
 use super::{CompletionEpoch, KeyError, KeyRecord};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
@@ -59,9 +59,9 @@ impl KeyRecord {
         self.extension.expiry_fence_count += u64::from(!self.is_empty());
     }
 
-    /// Returns whether deleting the version `id` needs [`ArchiveView::newest`].
+    /// Returns whether deleting the version `id` needs [`NoncurrentView::newest`].
     pub fn needs_previous_version(&self, id: VersionId) -> bool {
-        let view = &ArchiveView::default();
+        let view = &NoncurrentView::default();
         matches!(self.find_version(Some(id), view), Ok(Some(Version { replaced: None, .. })))
             && self.history.as_ref().is_some_and(|it| it.find_newest_noncurrent(view).is_err())
     }
@@ -75,7 +75,7 @@ impl KeyRecord {
         &mut self,
         request: &DeleteRequest,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
         let signed = request.conditions.signed_request.as_ref();
@@ -90,7 +90,7 @@ impl KeyRecord {
         &mut self,
         request: &DeleteRequest,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
         let target = self.find_version(request.version, view)?;
@@ -126,7 +126,7 @@ impl KeyRecord {
     /// [`Self::delete_version`] without a version id, in a bucket without settings.
     pub fn delete_object(&mut self, conditions: &WriteConditions) -> Result<Deletion, KeyError> {
         let request = DeleteRequest { conditions: conditions.clone(), ..DeleteRequest::default() };
-        self.delete_version(&request, &WritePolicy::default(), &ArchiveView::default(), None)
+        self.delete_version(&request, &WritePolicy::default(), &NoncurrentView::default(), None)
     }
 
     fn check_expectation(
@@ -134,7 +134,7 @@ impl KeyRecord {
         request: &DeleteRequest,
         target: Option<&Version>,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<(), KeyError> {
         match target.map(|version| &version.object) {
             Some(Some(object)) => request.conditions.check_etag(Some(&object.etag))?,
@@ -187,7 +187,11 @@ impl KeyRecord {
     }
 
     /// Makes the previous version current, if there is one.
-    fn remove_current(&mut self, label: VersionLabel, view: &ArchiveView) -> Result<(), KeyError> {
+    fn remove_current(
+        &mut self,
+        label: VersionLabel,
+        view: &NoncurrentView,
+    ) -> Result<(), KeyError> {
         let previous =
             self.history.as_ref().map_or(Ok(None), |it| it.find_newest_noncurrent(view))?;
         self.removed_modified = self.removed_modified.max(Some(label.modified));

@@ -18,7 +18,7 @@ const EVICTION_LOG_LENGTH: Limit<usize> = Limit::new(512, 2);
 
 /// What a request has read from version registers, after it had read the key's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ArchiveView {
+pub struct NoncurrentView {
     /// [`KeyRecord::get_eviction_count`](super::KeyRecord::get_eviction_count) before the reads.
     pub eviction_count: u64,
     /// The register of the version that the request names.
@@ -132,7 +132,7 @@ impl History {
         &self,
         sequence: u64,
         upload: UploadId,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<Option<Version>, KeyError> {
         let version = match (self.find_update(upload), &view.target) {
             (Some(update), _) => &update.version,
@@ -149,7 +149,10 @@ impl History {
     }
 
     /// Returns the version that precedes the current one.
-    pub fn find_newest_noncurrent(&self, view: &ArchiveView) -> Result<Option<Version>, KeyError> {
+    pub fn find_newest_noncurrent(
+        &self,
+        view: &NoncurrentView,
+    ) -> Result<Option<Version>, KeyError> {
         let get_sequence = |version: &Version| version.label.sequence;
         let newest_held = self.find_newest_held();
         if !self.has_archive {
@@ -183,7 +186,7 @@ impl History {
     /// Fails if an eviction for which `is_relevant` holds may have happened since `view` was read.
     fn check_view(
         &self,
-        view: &ArchiveView,
+        view: &NoncurrentView,
         is_relevant: impl Fn(&Eviction) -> bool,
     ) -> Result<(), KeyError> {
         let count = self.eviction_count.checked_sub(view.eviction_count);

@@ -9,7 +9,7 @@ mod tests;
 
 use barrow_types::{NodeId, ObjectData, ObjectKey, SetGeneration, SetId, Timestamp, UploadId};
 
-use super::{ArchiveView, KeyError, KeyRecord};
+use super::{KeyError, KeyRecord, NoncurrentView};
 use crate::records::conditions::WriteConditions;
 use crate::records::version::{Version, VersionLabel, VersioningState};
 
@@ -70,7 +70,7 @@ impl KeyRecord {
         retired: &RetiredVersion,
         target: ImportTarget,
         upload: Option<UploadId>,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<(), KeyError> {
         let has_upload = upload.is_some_and(|id| self.abort_upload(id).is_ok());
         let label = retired.version.label;

@@ -47,8 +47,8 @@ pub use self::copies::{CopyOutcome, CopyResult};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
 pub use self::fields::KeyFields;
-pub use self::history::ArchiveView;
 use self::history::History;
+pub use self::history::NoncurrentView;
 pub use self::import::{ImportTarget, RetiredVersion};
 pub use self::outbox::OutboxQueue;
 use self::ownership::Placement;
@@ -96,7 +96,7 @@ pub enum KeyError {
     /// The retention has ended unless the clocks have jumped during an outage.
     RetentionUncertain,
     ObjectLockDisabled,
-    /// The caller must read the [`ArchiveView`] again.
+    /// The caller must read the [`NoncurrentView`] again.
     ViewOutdated,
     /// The caller must begin an upload and confirm the bucket first.
     BucketUnconfirmed,
@@ -185,7 +185,7 @@ impl Versioned for KeyRecord {
 }
 
 impl KeyRecord {
-    /// Returns the empty key until the first upload or invitation.
+    /// Returns the empty key until the first upload or prepared transfer.
     pub fn get_key(&self) -> &ObjectKey {
         &self.key
     }

@@ -5,10 +5,10 @@
 //!
 //! | Step | Record | Swap |
 //! |---|---|---|
-//! | 1 | The next owner's, unless that is the home | [`KeyRecord::invite_key`] |
+//! | 1 | The next owner's, unless that is the home | [`KeyRecord::prepare_transfer`] |
 //! | 2 | The last owner's, unless that is the home | [`KeyRecord::release_key`] |
 //! | 3 | The home's | [`KeyRecord::transfer_key`] |
-//! | 4 | The next owner's, unless that is the home | [`KeyRecord::adopt_key`] |
+//! | 4 | The next owner's, unless that is the home | [`KeyRecord::commit_transfer`] |
 //!
 //! Anyone may finish a step, but only from a value that 9 members have accepted. A set stops being
 //! the owner only by a swap of its own record, so that record is authoritative without the home.
@@ -60,7 +60,7 @@ pub(super) struct Placement {
     ownership: Ownership,
     /// The only generation that this set may adopt.
     invitation: Option<Generation>,
-    /// `None` on the home, and before the first invitation.
+    /// `None` on the home, and before the first prepared transfer.
     home: Option<SetId>,
 }
 
@@ -145,9 +145,9 @@ impl KeyRecord {
 
     /// Returns the generation in which this set may adopt `key`, or `None` if it is the owner.
     ///
-    /// An invitation precedes its forward, so a scan of the other sets finds every key that a lost
+    /// This step precedes the forward, so a scan of the other sets finds every key that a lost
     /// home may have forwarded, even if the gateway has paused before the adoption.
-    pub fn invite_key(
+    pub fn prepare_transfer(
         &mut self,
         key: &ObjectKey,
         home: SetId,
@@ -199,8 +199,8 @@ impl KeyRecord {
         true
     }
 
-    /// Makes the set of `handover` the owner, if its invitation for that generation still stands.
-    pub fn adopt_key(&mut self, Handover { forward, state }: &Handover) {
+    /// Makes the set of `handover` the owner, if its transfer of that generation is still prepared.
+    pub fn commit_transfer(&mut self, Handover { forward, state }: &Handover) {
         if self.placement.invitation.take_if(|it| *it == forward.generation).is_some() {
             self.placement.ownership = Ownership::Owned(forward.generation);
             state.update_record(self);
@@ -213,7 +213,7 @@ impl KeyRecord {
 /// The steps that give the successor of a retired set its forwards and keys.
 impl KeyRecord {
     /// Keeps this set from adopting a forward of a lost home. Returns its generation if it has.
-    pub fn cancel_invitation(&mut self) -> Option<Generation> {
+    pub fn cancel_prepared_transfer(&mut self) -> Option<Generation> {
         self.placement.invitation = None;
         let Ownership::Owned(generation) = self.get_ownership() else { return None };
         Some(generation)
@@ -247,7 +247,7 @@ impl KeyRecord {
 
     /// Steps 1 and 2 of a transfer to this successor, from its predecessor if the home has the forward
     /// `previous` to that, and otherwise from a new home. Returns `None` if this set is the owner.
-    pub fn invite_lost_key(
+    pub fn prepare_lost_key_transfer(
         &mut self,
         key: &ObjectKey,
         home: SetId,
@@ -259,7 +259,7 @@ impl KeyRecord {
             Some(forward) => Transfer::FromOtherSet(self.release_key(forward)?),
             None => Transfer::FromHome(Ownership::Initial),
         };
-        Some((transfer, self.invite_key(key, home, generation)?))
+        Some((transfer, self.prepare_transfer(key, home, generation)?))
     }
 
     /// Step 3 of that transfer, on a home that has `generation`. A new home that has changed keeps

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, VersionId};
 use serde::Serialize;
 
-use super::history::{ArchiveView, History};
+use super::history::{History, NoncurrentView};
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
@@ -97,14 +97,14 @@ impl KeyRecord {
     /// Returns the upload whose version register [`Self::find_version`] needs in its view.
     pub fn find_archived_upload(&self, id: Option<VersionId>) -> Option<UploadId> {
         let (_, upload) = self.resolve_version_id(id)?;
-        self.find_version(id, &ArchiveView::default()).is_err().then_some(upload)
+        self.find_version(id, &NoncurrentView::default()).is_err().then_some(upload)
     }
 
     /// Returns the version `id`, or the current one for `None`.
     pub fn find_version(
         &self,
         id: Option<VersionId>,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<Option<Version>, KeyError> {
         let Some((sequence, upload)) = self.resolve_version_id(id) else { return Ok(None) };
         match (self.current, &self.history) {
@@ -122,7 +122,7 @@ impl KeyRecord {
         id: Option<VersionId>,
         change: &AttributeChange,
         policy: &WritePolicy,
-        view: &ArchiveView,
+        view: &NoncurrentView,
     ) -> Result<VersionLabel, KeyError> {
         let absence = if id.is_some() { KeyError::NoSuchVersion } else { KeyError::NoSuchKey };
         let mut version = self.find_version(id, view)?.ok_or(absence)?;

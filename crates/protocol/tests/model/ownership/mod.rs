@@ -24,7 +24,7 @@ const SETS: [Set; 3] = [HOME, A, B];
 /// A safeguard that a check removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Defect {
-    AdoptionNeedsNoInvitation,
+    CommitNeedsNoPreparation,
     TransferIgnoresGeneration,
     TransferNeedsNoRelease,
     UploadsDoNotPreventTransfer,
@@ -36,7 +36,7 @@ enum Defect {
     FormerOwnerAnswersAbsent,
     ListingReadsOneCandidate,
     ForwardsNotRestored,
-    InvitationsNotCancelled,
+    PreparedTransfersNotCancelled,
     ClaimsNotVerified,
     ForwardNotRenewed,
     ForwardReplacesAnyRecord,
@@ -49,7 +49,7 @@ fn concurrent_transfers_leave_one_owner_with_all_answers() {
     let writes = [Write::Locate(A), Write::Locate(B), Write::Locate(HOME), Write::Locate(A)];
     let scenario = Scenario { writes: writes.into(), ..Scenario::default() };
     scenario.check_protocol(&[
-        Defect::AdoptionNeedsNoInvitation,
+        Defect::CommitNeedsNoPreparation,
         Defect::TransferIgnoresGeneration,
         Defect::TransferNeedsNoRelease,
     ]);
@@ -97,9 +97,9 @@ fn reset_of_the_home_or_the_owner_leaves_one_owner() {
     };
     create_scenario(HOME).check_protocol(&[
         Defect::ForwardsNotRestored,
-        Defect::InvitationsNotCancelled,
+        Defect::PreparedTransfersNotCancelled,
         Defect::ForwardReplacesAnyRecord,
-        Defect::AdoptionNeedsNoInvitation,
+        Defect::CommitNeedsNoPreparation,
     ]);
     create_scenario(A).check_protocol(&[Defect::ClaimsNotVerified, Defect::ForwardNotRenewed]);
 }

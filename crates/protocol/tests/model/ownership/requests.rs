@@ -12,7 +12,7 @@ use super::{Defect, HOME, SETS, Scenario, Set, State};
 pub enum Write {
     /// Reads the home, in order to move the key to this set.
     Locate(Set),
-    Invite(Ownership, Set),
+    PrepareTransfer(Ownership, Set),
     Release(Forward, Option<Forward>),
     Transfer(Transfer, Option<Forward>),
     ChangeCached(Set),
@@ -39,8 +39,8 @@ pub fn create_forward(set: Set, generation: Generation) -> Forward {
     Forward { set: SetId(set as u32), generation }
 }
 
-fn invite_key(record: &mut KeyRecord, generation: Generation) -> Option<Generation> {
-    record.invite_key(&ObjectKey::default(), SetId(HOME as u32), generation)
+fn prepare_transfer(record: &mut KeyRecord, generation: Generation) -> Option<Generation> {
+    record.prepare_transfer(&ObjectKey::default(), SetId(HOME as u32), generation)
 }
 
 fn begin_transfer(observed: Ownership, target: Option<Forward>) -> Write {
@@ -63,11 +63,11 @@ impl Scenario {
                 match state.records[HOME].get_ownership() {
                     Ownership::Forwarded(it) if it.set.0 as Set == target => Write::ChangeHome,
                     observed if target == HOME => begin_transfer(observed, None),
-                    observed => Write::Invite(observed, target),
+                    observed => Write::PrepareTransfer(observed, target),
                 }
             }
-            Write::Invite(observed, set) => {
-                match invite_key(self.change_record(state, set)?, Generation(index as u64)) {
+            Write::PrepareTransfer(observed, set) => {
+                match prepare_transfer(self.change_record(state, set)?, Generation(index as u64)) {
                     Some(generation) => {
                         begin_transfer(observed, Some(create_forward(set, generation)))
                     }
@@ -104,10 +104,10 @@ impl Scenario {
             }
             Write::Adopt(handover) => {
                 let record = self.change_record(state, handover.forward.set.0 as Set)?;
-                if self.has_defect(Defect::AdoptionNeedsNoInvitation) {
-                    invite_key(record, handover.forward.generation);
+                if self.has_defect(Defect::CommitNeedsNoPreparation) {
+                    prepare_transfer(record, handover.forward.generation);
                 }
-                record.adopt_key(&handover);
+                record.commit_transfer(&handover);
                 if record.is_owner(false) {
                     begin_put(record)
                 } else {

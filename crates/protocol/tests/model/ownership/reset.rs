@@ -3,8 +3,8 @@
 //! record, although a reset trusts them only if they have the last one.
 
 use barrow_protocol::records::{
-    ArchiveView, Forward, Generation, Handover, ImportTarget, KeyRecord, Ownership, RetiredVersion,
-    Transfer,
+    Forward, Generation, Handover, ImportTarget, KeyRecord, NoncurrentView, Ownership,
+    RetiredVersion, Transfer,
 };
 use barrow_types::{NodeId, ObjectKey, SetGeneration, SetId, Timestamp};
 
@@ -24,10 +24,10 @@ pub enum Phase {
 /// Each variant is the next step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Reset {
-    CancelInvitation(Set),
+    CancelTransfer(Set),
     RestoreForward(Forward),
     ReadHome,
-    Invite(Option<Forward>),
+    PrepareTransfer(Option<Forward>),
     Transfer(Transfer, Forward),
     Adopt(Handover),
     ImportVersion,
@@ -54,8 +54,8 @@ impl Scenario {
             state.records[HOME] = KeyRecord::default();
         }
         let get_first_step = |index| match lost {
-            HOME => Reset::CancelInvitation(A),
-            _ if self.loses_home_too => Reset::CancelInvitation(B),
+            HOME => Reset::CancelTransfer(A),
+            _ if self.loses_home_too => Reset::CancelTransfer(B),
             _ => self.get_step_after_forwards(state, index),
         };
         (state.resets, state.phase) =
@@ -76,13 +76,13 @@ impl Scenario {
     pub(super) fn run_reset_step(&self, state: &mut State, index: usize) -> Option<()> {
         let step_after_forwards = self.get_step_after_forwards(state, index);
         let step_after =
-            |set| if set == A { Reset::CancelInvitation(B) } else { step_after_forwards };
+            |set| if set == A { Reset::CancelTransfer(B) } else { step_after_forwards };
         let [home, successor, _] = &mut state.records;
         state.resets[index] = match state.resets.get(index)?.clone() {
-            Reset::CancelInvitation(set) => {
+            Reset::CancelTransfer(set) => {
                 let mut record = state.records[set].clone();
-                let generation = record.get_claimed_home().and(record.cancel_invitation());
-                if !self.has_defect(Defect::InvitationsNotCancelled) {
+                let generation = record.get_claimed_home().and(record.cancel_prepared_transfer());
+                if !self.has_defect(Defect::PreparedTransfersNotCancelled) {
                     state.records[set] = record;
                 }
                 match generation.filter(|_| !self.has_defect(Defect::ForwardsNotRestored)) {
@@ -103,19 +103,19 @@ impl Scenario {
             }
             Reset::ReadHome => match home.get_ownership() {
                 Ownership::Forwarded(forward) if forward.set.0 as Set == A => {
-                    Reset::Invite(Some(forward))
+                    Reset::PrepareTransfer(Some(forward))
                 }
                 // The transfer checks that the home is empty and unchanged.
-                Ownership::Initial if self.loses_home_too => Reset::Invite(None),
+                Ownership::Initial if self.loses_home_too => Reset::PrepareTransfer(None),
                 _ => Reset::ImportVersion,
             },
-            Reset::Invite(previous) => {
+            Reset::PrepareTransfer(previous) => {
                 let generation = match self.has_defect(Defect::ForwardNotRenewed) {
                     true => previous?.generation,
                     false => Generation(u64::MAX - index as u64),
                 };
                 let (key, home_id) = (ObjectKey::default(), SetId(HOME as u32));
-                match successor.invite_lost_key(&key, home_id, previous, generation) {
+                match successor.prepare_lost_key_transfer(&key, home_id, previous, generation) {
                     Some((transfer, it)) => Reset::Transfer(transfer, create_forward(A, it)),
                     None => Reset::ImportVersion,
                 }
@@ -132,7 +132,7 @@ impl Scenario {
                     .map_or(Reset::Ended, Reset::Adopt)
             }
             Reset::Adopt(handover) => {
-                successor.adopt_key(&handover);
+                successor.commit_transfer(&handover);
                 if successor.is_owner(false) { Reset::ImportVersion } else { Reset::Ended }
             }
             Reset::ImportVersion => {
@@ -149,7 +149,7 @@ impl Scenario {
 
     /// Imports the old disks' object on `set`, if that is the owner.
     fn import_version(&self, state: &mut State, set: Set) -> Option<()> {
-        let (old_record, view) = (state.old_copy.as_ref()?, &ArchiveView::default());
+        let (old_record, view) = (state.old_copy.as_ref()?, &NoncurrentView::default());
         let version =
             old_record.find_version(None, view).unwrap().filter(|_| state.is_owner(set))?;
         let retired = RetiredVersion::new(version, old_record);

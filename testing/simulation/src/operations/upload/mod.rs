@@ -205,7 +205,7 @@ impl<'a> Upload<'a> {
     /// Returns whether the upload was published. Only if it `has_rival` may it fail definitely.
     async fn complete(&self, parts: &[Payload], has_rival: bool) -> Result<bool> {
         let Self { workload, key, id, start, .. } = *self;
-        // An identical rival, whose result this request may report, begins now too.
+        // An identical concurrent request, whose result this request may report, begins now too.
         let race_start = Instant::now();
         workload.wait_for_race().await;
         let (content, listed) =

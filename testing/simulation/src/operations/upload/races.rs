@@ -32,7 +32,7 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
     if random.generate_bool(0.4) {
         upload.pause_and_check_parts(parts).await?;
     }
-    // The rival then ends the epoch of a Complete that takes too long.
+    // The concurrent request then ends the epoch of a Complete that takes too long.
     let is_slow = workload.world.has_had_faults.get() && random.generate_bool(0.15);
     let delay = Disruptions { reply: Disruption::Delay(MANIFEST_DELAY), ..Default::default() };
     let deadline = Instant::now() + MANIFEST_DELAY / 4;
@@ -40,7 +40,7 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
         let is_active = is_slow && Instant::now() < deadline;
         (is_active && message.get_envelope().method == StoreManifest::METHOD).then_some(delay)
     });
-    let rival = match random.generate_in(..5) {
+    let concurrent_request = match random.generate_in(..5) {
         0 | 1 => Some(("Abort", upload.abort().boxed_local())),
         2 if parts.len() > 1 => {
             Some(("another Complete", upload.complete(&parts[..1], true).boxed_local()))
@@ -48,8 +48,8 @@ pub async fn race_with_completion(workload: &Workload<'_>, key: &Key) -> Result<
         3 => Some(("UploadPart", upload.replace_first_part().map(Ok).boxed_local())),
         _ => None,
     };
-    if let Some((name, rival)) = rival {
-        let outcomes = futures::try_join!(upload.complete(parts, true), rival)?;
+    if let Some((name, concurrent_request)) = concurrent_request {
+        let outcomes = futures::try_join!(upload.complete(parts, true), concurrent_request)?;
         ensure!(outcomes != (true, true), "Complete and {name} of {} both succeeded", upload.id);
     } else {
         futures::try_join!(upload.complete(parts, false), upload.complete(parts, false))?;

@@ -33,7 +33,7 @@ fn import_version(record: &mut KeyRecord, retired: &RetiredVersion) {
     let upload = record.begin_import(&get_key(), TARGET, 99, NodeId(0)).unwrap();
     record.check_invariants(&previous).unwrap();
     let previous = record.clone();
-    record.import_version(retired, TARGET, upload, &ArchiveView::default()).unwrap();
+    record.import_version(retired, TARGET, upload, &NoncurrentView::default()).unwrap();
     record.check_invariants(&previous).unwrap();
     assert_eq!(record.get_uploads(), []);
 }
@@ -50,7 +50,7 @@ fn repeated_imports_add_each_version_once() {
         import_version(record, &create_version(sequence, sequence == 20));
     }
     assert_eq!(list_sequences(record), [30, 20, 10]);
-    let null = record.find_version(Some(VersionId::Null), &ArchiveView::default());
+    let null = record.find_version(Some(VersionId::Null), &NoncurrentView::default());
     assert_eq!(null.unwrap().unwrap().label.sequence, 20);
 }
 
@@ -69,7 +69,7 @@ fn change_between_the_steps_of_an_import_ends_it() {
     let upload = record.begin_import(&get_key(), TARGET, 99, NodeId(0)).unwrap();
     record.mark_changed(TARGET.generation);
     record
-        .import_version(&create_version(10, true), TARGET, upload, &ArchiveView::default())
+        .import_version(&create_version(10, true), TARGET, upload, &NoncurrentView::default())
         .unwrap();
     assert!(record.is_empty());
     assert_eq!(record.begin_import(&get_key(), TARGET, 98, NodeId(0)), Ok(None));
@@ -80,7 +80,11 @@ fn first_version_needs_its_upload() {
     let record = &mut KeyRecord::default();
     let upload = record.begin_import(&get_key(), TARGET, 99, NodeId(0)).unwrap();
     record.abort_upload(upload.unwrap()).unwrap();
-    let result =
-        record.import_version(&create_version(10, true), TARGET, upload, &ArchiveView::default());
+    let result = record.import_version(
+        &create_version(10, true),
+        TARGET,
+        upload,
+        &NoncurrentView::default(),
+    );
     assert_eq!(result, Err(KeyError::BucketUnconfirmed));
 }

@@ -68,7 +68,7 @@ fn put_object(record: &mut KeyRecord, policy: &WritePolicy) -> VersionId {
 }
 
 fn read_version(record: &KeyRecord, id: VersionId) -> Version {
-    record.find_version(Some(id), &ArchiveView::default()).unwrap().unwrap()
+    record.find_version(Some(id), &NoncurrentView::default()).unwrap().unwrap()
 }
 
 /// Returns the result of a worker that has just read the version `id`.
@@ -80,7 +80,7 @@ fn create_result(record: &KeyRecord, id: VersionId) -> CopyResult {
 }
 
 fn record_copy(record: &mut KeyRecord, result: &CopyResult) {
-    let (policy, view) = (&create_policy(false), &ArchiveView::default());
+    let (policy, view) = (&create_policy(false), &NoncurrentView::default());
     commit_change(record, |it| it.record_copy(&create_destination(), result, policy, view))
         .unwrap();
 }
@@ -90,7 +90,7 @@ fn delete_version(
     request: &DeleteRequest,
     policy: &WritePolicy,
 ) -> Result<Deletion, KeyError> {
-    commit_change(record, |it| it.delete_version(request, policy, &ArchiveView::default(), None))
+    commit_change(record, |it| it.delete_version(request, policy, &NoncurrentView::default(), None))
 }
 
 fn list_event_kinds(record: &KeyRecord) -> Vec<EventKind> {
