@@ -143,7 +143,10 @@ impl<'a> SetPlanner<'a> {
             record.drains.get(&member.disk).map_or(member.disk, |drain| drain.target)
         };
         let donors = survey.list_members().filter(|member| {
+            // Its new disk would lack the same objects, and the old one would be kept for them.
+            let is_blocked = member.status.as_ref().is_some_and(|disk| disk.repair.is_blocked);
             member.is_working()
+                && !is_blocked
                 && survey.count_working_peers(member) == SET_SIZE - 1
                 && plan.check_peers(member).is_ok()
                 && !record.drains.contains_key(&member.disk)

@@ -108,7 +108,8 @@ fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
 fn repair_that_has_failed_during_a_partition_is_not_reported_after_it() -> Result<()> {
     run_test(11, ONE_SET, async |workload| {
         let (world, set) = (workload.world, &workload.world.sets[0]);
-        for extra_seconds in [0, 15] {
+        // The partition ends at different times between two attempts.
+        for extra_seconds in (0..30).step_by(5) {
             wait_until_healthy(workload).await?;
             let rule = drop_calls(world, |_, call| {
                 [WriteShard::METHOD, WriteHint::METHOD, ClaimShard::METHOD].contains(&call.method)

@@ -128,3 +128,16 @@ fn any_added_nodes_give_a_stable_plan_within_the_limits() {
         }
     }
 }
+
+#[test]
+fn disk_whose_repair_is_blocked_keeps_its_member() {
+    let mut fixture = Fixture::without_spares(12, 12, None);
+    fixture.add_node(None, 12, DISK_BYTES);
+    // It would be preferred as the emptiest.
+    let disk = &mut fixture.nodes[0].disks[0];
+    (disk.available_bytes, disk.repair.is_blocked) = (DISK_BYTES, true);
+    let blocked = fixture.map.find_disk(&fixture.nodes[0].disks[0].id).unwrap();
+    let plan = fixture.plan_sets(0);
+    assert!(plan.drains.iter().all(|drain| drain.source != blocked));
+    assert_eq!(plan.sets.len(), 1);
+}
