@@ -175,7 +175,7 @@ A cluster of 4 racks with 3 disks of each set in each cannot grow by one node in
 | `drain --wait` failed for every disk that was over half full, and a drained node took a set down to 9 holders | Repair called itself blocked if its pending bytes exceeded the free space. But an object counts in full although the drain has copied its shards | The bytes are compared with the capacity. A disk that really fills up reports its errors |
 | `create-sets` never ended on a full cluster | A vacated disk waited for a healthy set, and a full disk keeps an object at 11 holders for good | It waits only until its own successor has everything. A disk whose repair is blocked is no donor, and a set at risk is shown as the obstacle |
 | A slow disk that had ever moved blocked every drain of its set | The guard for the previous move took any later backlog for that move's | The mover remembers finished moves, and waits for no slow disk |
-| After a rack had returned, status said for 30 s that repair could not finish | Errors from the outage stayed until the next attempt | A returning member makes failed repairs due again |
+| After a rack had returned, status said that repair could not finish | Errors from the outage stayed until the repair succeeded, which is slow under load | A member that answers again clears them. The first version took an expired failure for a return, and so cleared true errors |
 | Under load, status showed uploads with 0 holders | Uploads that were not examined yet counted with their lower bound | The text calls them "still being checked". The JSON keeps the bound, and says which they are |
 
 ## Tests

@@ -13,7 +13,7 @@ use barrow_types::{MemberSet, NodeId, SET_SIZE};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{ONE_SET, drop_calls, run_test};
+use super::{ONE_SET, delay_method, drop_calls, run_test};
 use crate::checks::convergence::check_convergence;
 use crate::checks::survivors::check_eight_survivors;
 use crate::lost_sets::operator::create_reset_request;
@@ -108,31 +108,30 @@ fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
 fn repair_that_has_failed_during_a_partition_is_not_reported_after_it() -> Result<()> {
     run_test(11, ONE_SET, async |workload| {
         let (world, set) = (workload.world, &workload.world.sets[0]);
-        // The partition ends at different times between two attempts.
-        for extra_seconds in (0..30).step_by(5) {
-            wait_until_healthy(workload).await?;
-            let rule = drop_calls(world, |_, call| {
-                [WriteShard::METHOD, WriteHint::METHOD, ClaimShard::METHOD].contains(&call.method)
-                    && call.address.is_some_and(|address| address.member == 11)
-            });
-            upload_master(workload, &workload.keys[0]).await?;
-            sleep(SPARE_DELAY).await;
-            // The last member then has only 7 sources.
-            let (rack, others) = world.nodes.split_at(4);
-            let links =
-                rack.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
-            world.network.faults.lock().cut_links.extend(links);
-            sleep(SPARE_DELAY).await;
-            world.network.rules.remove_rule(rule);
-            sleep(OUTAGE_DURATION + Duration::from_secs(extra_seconds)).await;
-            let administration = world.get_endpoint(set.get_node(11)).node.administration.clone();
-            let is_blocked =
-                async || administration.sample_cluster_status().await.repair.is_blocked;
-            ensure!(is_blocked().await, "the repair has not failed");
-            world.network.faults.lock().cut_links.clear();
-            sleep(Duration::from_secs(12)).await;
-            ensure!(!is_blocked().await, "the repair is still reported as failing");
+        wait_until_healthy(workload).await?;
+        let rule = drop_calls(world, |_, call| {
+            [WriteShard::METHOD, WriteHint::METHOD, ClaimShard::METHOD].contains(&call.method)
+                && call.address.is_some_and(|address| address.member == 11)
+        });
+        upload_master(workload, &workload.keys[0]).await?;
+        sleep(SPARE_DELAY).await;
+        // The last member then has only 7 sources.
+        let (rack, others) = world.nodes.split_at(4);
+        let links = rack.iter().flat_map(|&a| others.iter().flat_map(move |&b| [(a, b), (b, a)]));
+        world.network.faults.lock().cut_links.extend(links);
+        sleep(SPARE_DELAY).await;
+        world.network.rules.remove_rule(rule);
+        sleep(OUTAGE_DURATION).await;
+        let administration = world.get_endpoint(set.get_node(11)).node.administration.clone();
+        let is_blocked = async || administration.sample_cluster_status().await.repair.is_blocked;
+        for _ in 0..10 {
+            ensure!(is_blocked().await, "the repair is not reported as failing");
         }
+        world.network.faults.lock().cut_links.clear();
+        // The repair cannot have finished by the time of the check.
+        delay_method(world, ClaimShard::METHOD, Duration::from_secs(9));
+        sleep(Duration::from_secs(6)).await;
+        ensure!(!is_blocked().await, "the repair is still reported as failing");
         Ok(())
     })
 }
