@@ -2,7 +2,7 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    ArchiveView, CopyReason, CopyResult, Destination, ExistingSelection, KeyRecord, WritePolicy,
+    CopyReason, CopyResult, Destination, ExistingSelection, KeyRecord, NoncurrentView, WritePolicy,
 };
 use barrow_types::{ObjectKey, VersionId};
 
@@ -33,7 +33,7 @@ impl Gateway {
         destination: &Destination,
         reason: CopyReason,
     ) -> Result<(), StoreError> {
-        let requeue = |record: &mut KeyRecord, policy: &WritePolicy, view: &ArchiveView| {
+        let requeue = |record: &mut KeyRecord, policy: &WritePolicy, view: &NoncurrentView| {
             record.requeue_version(id, destination, reason, &defer_delivery(policy.clone()), view)
         };
         Ok(self.change_version(key, Some(id), ChangeKind::Attributes, requeue).await??)
