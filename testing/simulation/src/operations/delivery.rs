@@ -55,7 +55,7 @@ pub async fn remove_delivery_rules(workload: &Workload<'_>) -> Result<()> {
     Ok(())
 }
 
-fn create_rule(workload: &Workload<'_>, bucket: &Bucket) -> ReplicationRule {
+pub fn create_rule(workload: &Workload<'_>, bucket: &Bucket) -> ReplicationRule {
     ReplicationRule {
         is_enabled: true,
         destination: Destination { remote: REMOTE_NAME.into(), bucket: bucket.name.clone() },
@@ -65,7 +65,7 @@ fn create_rule(workload: &Workload<'_>, bucket: &Bucket) -> ReplicationRule {
 }
 
 /// Also reloads the nodes with targets that permit `bucket`.
-async fn change_delivery_rules(
+pub async fn change_delivery_rules(
     workload: &Workload<'_>,
     bucket: &Bucket,
     setting: Setting,

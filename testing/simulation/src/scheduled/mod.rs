@@ -17,6 +17,7 @@ mod hot_keys;
 mod idle_uploads;
 mod inspection;
 mod interrupted_repair;
+mod late_copies;
 mod listing;
 mod move_steps;
 mod moves;

@@ -49,6 +49,8 @@ pub struct TargetState {
     /// By upload id. `None` has ended.
     uploads: Vec<Option<(ObjectInfo, BTreeMap<PartNumber, Md5Digest>)>>,
     failure_rate: f64,
+    /// The next write breaks its connection, and arrives after this time.
+    pub next_write_delay: Option<Duration>,
 }
 
 impl TargetState {
@@ -147,11 +149,12 @@ impl SimulatedTargets {
             true => apply(state),
             false => Err(TargetError::Refused("the request has expired".into())),
         };
-        if !self.random.generate_bool(self.state.lock().failure_rate.clamp(0.0, 0.3)) {
+        let is_late = self.random.generate_bool(self.state.lock().failure_rate.min(0.3));
+        let random_delay = is_late.then(|| self.random.generate_offset(MAX_LATE_WRITE_DELAY));
+        let Some(delay) = self.state.lock().next_write_delay.take().or(random_delay) else {
             return self.send_request(apply).await;
-        }
-        let (state, delay) =
-            (self.state.clone(), self.random.generate_offset(MAX_LATE_WRITE_DELAY));
+        };
+        let state = self.state.clone();
         tokio::spawn(async move {
             sleep(delay).await;
             apply(&mut state.lock())
