@@ -46,7 +46,7 @@ VARIANTS = ("master", *(load + suffix for load in ("peak", "saturated") for suff
 SCAN_DELAY_S = 10
 PRINTED_FIGURES = (
     *("copy_mb_s", "limit_share", "middle_mb_s", "middle_limit_share"),
-    *("ingest_share", "copy_share", "backlog_age_s", "event_ms", "masters_failed"),
+    *("ingest_share", "copy_share", "event_ms", "masters_failed"),
 )
 
 
@@ -196,9 +196,6 @@ class ReplicationRun(SteadyRun):
             sent_mb = (self.link.delivered_bytes.value - initial_bytes) / 1e6
         self.load.wait_for_phase("read")
         report = self.summarize_rate("ingest_share", "acknowledged_bytes", window)
-        gauges = window.end.metrics.items()
-        ages = (age for name, age in gauges if name.startswith("replication_backlog_age"))
-        report["backlog_age_s"] = max(ages, default=0)
         report["copy_share"] = compute_ratio(
             sent_mb / self.options.window, self.disk_set.roofline_mb_s or 0
         )
