@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk::{DiskReport, DiskResult, Space};
-use barrow_protocol::messages::{ListMissingHolders, MissingHolders, MissingHoldersPage};
+use barrow_protocol::messages::{
+    ListMissingHolders, MissingHolders, MissingHoldersPage, OMITTED_OBJECTS_ID,
+};
 use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_replica::DiskHandler;
 use barrow_set_client::CallError;
@@ -40,6 +42,8 @@ pub struct SetScan {
     pub unconfirmed: MemberSet,
     /// Those whose confirmation is overdue.
     pub behind: MemberSet,
+    /// The members that lack so many objects that their peers do not list all of them.
+    pub omitted: MemberSet,
     /// The incarnation of each live member.
     pub incarnations: Holders,
     pub is_serving_clients: bool,
@@ -145,6 +149,7 @@ impl MaintainedReplica {
                 merged.recent_uploads.extend(missing.recent_uploads);
             }
         }
+        scan.omitted = scan.missing_holders.remove(&OMITTED_OBJECTS_ID).unwrap_or_default().lacking;
         scan
     }
 

@@ -110,6 +110,8 @@ impl MaintainedReplica {
         suspects: &Suspects,
     ) -> DiskResult<()> {
         scan.audited = scan.audited - (suspects.members & scan.checking);
+        // Only such a member's own list has all that it lacks, and only after a confirmation.
+        scan.audited = scan.audited - (scan.omitted & scan.unconfirmed);
         let behind = scan.behind & scan.audited;
         let results = join_all(behind.iter().map(|member| self.has_peer_all_records(member))).await;
         for (member, _) in behind.iter().zip(results).filter(|(_, has_records)| !has_records) {

@@ -44,6 +44,8 @@ impl Feature {
     pub const DELIVERY: Self = Self { first_version: 5 };
     /// A disk stores its findings in one file.
     pub const FINDINGS_FILE: Self = Self { first_version: 5 };
+    /// A disk's list of missing holders may omit objects, which one reserved entry stands for.
+    pub const OMITTED_OBJECTS: Self = Self { first_version: 5 };
     /// The message that selects the errno of injected faults.
     pub const FAULT_ERRNO: Self = Self { first_version: 5 };
     /// An idle disk measures its speed for placement.

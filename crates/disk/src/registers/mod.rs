@@ -50,7 +50,7 @@ pub use scan::ScanStep;
 pub use totals::EntryClassifier;
 use writer::Writer;
 
-/// Notifications that a subscriber may fall behind by.
+/// The commits that a subscriber may fall behind by.
 const CHANGE_CHANNEL_CAPACITY: usize = 1024;
 /// Free space can be misleading, as under a quota, and each new opening interrupts the vote.
 const MIN_FROZEN_TIME: Duration = Duration::from_secs(10);
@@ -63,7 +63,7 @@ struct Shared {
     io: DiskIo,
     environment: Environment,
     space: Arc<SpaceAccount>,
-    changes: broadcast::Sender<RegisterId>,
+    changes: broadcast::Sender<Vec<RegisterId>>,
     /// The writer of the current opening.
     writer: Mutex<Writer>,
     /// The starts that the disk has failed to store. Its next accepted request stores them.
@@ -331,8 +331,8 @@ impl Registers {
         Ok(counter.totals)
     }
 
-    /// Yields a register's id after each durable change of its accepted proposal.
-    pub fn subscribe_to_changes(&self) -> broadcast::Receiver<RegisterId> {
+    /// Yields the registers whose accepted proposal has changed, once for each commit that changes any.
+    pub fn subscribe_to_changes(&self) -> broadcast::Receiver<Vec<RegisterId>> {
         self.0.changes.subscribe()
     }
 

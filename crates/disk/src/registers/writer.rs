@@ -41,7 +41,7 @@ impl Writer {
         io: &DiskIo,
         environment: &Environment,
         space: &Arc<SpaceAccount>,
-        changes: &broadcast::Sender<RegisterId>,
+        changes: &broadcast::Sender<Vec<RegisterId>>,
     ) -> Self {
         let database = Arc::new(database);
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
@@ -95,7 +95,7 @@ async fn run_writer(
     io: DiskIo,
     space: Arc<SpaceAccount>,
     mut queue: mpsc::Receiver<Operation>,
-    changes: broadcast::Sender<RegisterId>,
+    changes: broadcast::Sender<Vec<RegisterId>>,
 ) {
     loop {
         let mut operations = Vec::new();
@@ -123,8 +123,10 @@ async fn run_writer(
         });
         if let Ok((completions, changed_registers)) = commit.await {
             completions.into_iter().for_each(|complete| complete());
-            // Sending fails only while there is no subscriber.
-            changed_registers.into_iter().for_each(|id| drop(changes.send(id)));
+            if !changed_registers.is_empty() {
+                // Sending fails only while there is no subscriber.
+                _ = changes.send(changed_registers);
+            }
         }
     }
 }

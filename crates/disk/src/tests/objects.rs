@@ -166,7 +166,8 @@ async fn uploads_are_listed_in_pages() {
         fixture.disk.store_markers(upload, vec![encode_part(1, 1, 0).0]).await.unwrap();
     }
     let mut after = None;
-    for page in expected.chunks(4).chain([&[][..]]) {
+    // A page ends with a prefix, which has 3 uploads.
+    for page in expected.chunks(6).chain([&[][..]]) {
         assert_eq!(fixture.disk.list_uploads(after, 4).await, Ok((page.to_vec(), Ok(()))));
         after = page.last().copied();
     }

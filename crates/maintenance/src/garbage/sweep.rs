@@ -13,7 +13,7 @@ use super::SweepError;
 use crate::maintained::MaintainedReplica;
 
 const PAGE_LENGTH: Limit<usize> = Limit::new(256, 2);
-/// After each page the sweep rests this many times as long as the page took.
+/// After each [`PAGE_LENGTH`] uploads, the sweep pauses for this multiple of their duration.
 const REST_FACTOR: u32 = 19;
 
 impl MaintainedReplica {
@@ -48,14 +48,16 @@ impl MaintainedReplica {
             let (uploads, listing_result) =
                 worker.track_step(self.disk.list_uploads(after, PAGE_LENGTH.get())).await?;
             result = result.and(listing_result.map_err(SweepError::from));
-            for &upload in &uploads {
+            for (index, &upload) in uploads.iter().enumerate() {
                 match worker.track_step(self.sweep_upload(upload)).await {
                     Err(error @ SweepError::Store(StoreError::NoQuorum { .. })) => {
                         return Err(error);
                     }
                     upload_result => result = result.and(upload_result),
                 }
-                if let Some(pause) = self.compute_scan_pause(started, 1) {
+                let ends_page = (index + 1).is_multiple_of(PAGE_LENGTH.get());
+                let rest = ends_page.then(|| REST_FACTOR * started.elapsed());
+                if let Some(pause) = self.compute_scan_pause(started, 1).or(rest) {
                     sleep(pause).await;
                     started = Instant::now();
                 }

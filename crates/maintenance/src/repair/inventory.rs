@@ -11,12 +11,13 @@ use std::time::Duration;
 use barrow_disk::{DiskResult, IoClass};
 use barrow_protocol::records::{FileRetention, HeldObject};
 use barrow_set_client::Worker;
+use barrow_types::version::Feature;
 use barrow_types::{MemberSet, ObjectData, PartInfo, RegisterId, UploadRef};
 use tokio::time::{sleep, timeout};
 
 use super::batch::run_batch;
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::{Check, CheckResult, MAX_RECORDED_DAMAGE};
+use crate::repair_queue::{Check, CheckResult, MAX_BACKLOG, MAX_RECORDED_DAMAGE};
 
 /// The changes of a register within this time share one check.
 pub(super) const BATCH_DELAY: Duration = Duration::from_secs(1);
@@ -27,12 +28,15 @@ pub(crate) async fn collect_changes(replica: Arc<MaintainedReplica>) {
     let worker = replica.workers.register_worker("record-changes");
     let mut changes = replica.disk.get_registers().subscribe_to_changes();
     let queue = &replica.repair_queue;
-    while let Some(register) = queue.receive_change(&mut changes).await {
-        if replica.disk.is_blank() && !replica.is_serving() && !queue.has_finished_pass() {
-            // The disk copies every record of its set, and a pass needs no memory for each of them.
+    while let Some(mut registers) = queue.receive_changes(&mut changes).await {
+        let copies_many_records =
+            replica.disk.is_blank() || queue.count_pending_checks() >= MAX_BACKLOG.get();
+        if copies_many_records && !replica.is_serving() && !queue.has_finished_pass() {
+            // The first pass follows the catch-up, and needs no memory for each record.
             queue.invalidate_entries();
-        } else if !(queue.is_clear(register) && is_known_healthy(&replica, register)) {
-            queue.add_check(register, Check::Record);
+        } else {
+            registers.retain(|&id| !(queue.is_clear(id) && is_known_healthy(&replica, id)));
+            registers.into_iter().for_each(|register| queue.add_check(register, Check::Record));
         }
         worker.record_success();
     }
@@ -203,6 +207,7 @@ async fn check_object(
         lacking,
         needs_repair: !is_holder,
         is_damaged: is_recorded && !is_holder,
+        may_be_omitted: replica.set.has_feature(Feature::OMITTED_OBJECTS),
     };
     Ok((!lacking.is_empty()).then_some(result))
 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{BATCH_DELAY, CHECK_CONCURRENCY, check_register, discard_damaged_shards};
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::{Check, Lane};
+use crate::repair_queue::{Check, Lane, MAX_BACKLOG};
 use crate::set_scan::is_serving_clients;
 
 const PAGE_SIZE: Limit<usize> = Limit::new(256, 2);
@@ -39,9 +39,6 @@ const PAUSE_FACTOR: u32 = 200;
 /// A seek. A pass that took longer for each object and shard has waited for other work.
 const MAX_CHECK_COST: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_hours(24);
-/// A pass that has found this many missing objects keeps at most as many waiting for repair. Each takes
-/// about 700 bytes, so refilling all 60 disks of a node would otherwise take tens of GB.
-pub(super) const MAX_BACKLOG: Limit<usize> = Limit::new(16_384, 1);
 const LISTING_ATTEMPT_COUNT: usize = 5;
 
 pub(super) async fn run_passes(replica: &MaintainedReplica) {
@@ -50,7 +47,7 @@ pub(super) async fn run_passes(replica: &MaintainedReplica) {
     let (mut pause, mut last_duration) = (interval, Duration::ZERO);
     loop {
         let _ = timeout(pause, queue.wait_for_pass_request()).await;
-        let number = queue.get_next_pass();
+        let number = queue.start_pass();
         let pass = Pass {
             replica,
             worker: &worker,
@@ -115,7 +112,7 @@ impl Pass<'_> {
         self.replica.disk.check_serving()?;
         // The index no longer names a deleted object, and a commit that reported an error can have
         // deleted one without a notification.
-        for (register, _) in queue.list_missing_holders(None, usize::MAX) {
+        for register in queue.list_registers() {
             queue.add_check(register, Check::Holders);
         }
         // A key whose object has just been replaced by a delete marker is not among the objects.
@@ -162,6 +159,7 @@ impl Pass<'_> {
         let result = check_register(self.replica, register, check, &self.shard_count);
         match self.worker.track_step(result).await {
             Ok(None) => {}
+            Ok(Some(result)) if queue.try_omit(&result) => {}
             // The queue repeats the check, in order with those that later changes cause.
             Ok(Some(result)) if !result.needs_repair => queue.add_check(register, Check::Holders),
             _ => {
@@ -204,6 +202,7 @@ impl Pass<'_> {
         Ok(())
     }
 
+    /// A pass that has found [`MAX_BACKLOG`] missing objects keeps at most as many waiting for repair.
     /// Repairs that have failed do not count, because they may never succeed.
     async fn wait_for_short_backlog(&self) {
         let queue = &self.replica.repair_queue;

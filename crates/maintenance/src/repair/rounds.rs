@@ -14,9 +14,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::object::{ObjectRepair, Outcome};
-use super::pass::MAX_BACKLOG;
 use crate::maintained::MaintainedReplica;
-use crate::repair_queue::{Check, Lane, Task};
+use crate::repair_queue::{Check, Lane, MAX_BACKLOG, Task};
 use crate::set_scan::SetScan;
 
 /// A round starts no shard after this long, so that a more urgent object need not wait for it.
@@ -111,12 +110,11 @@ async fn wait_for_due_tasks(
     lane: Lane,
 ) -> Vec<(RegisterId, Task)> {
     loop {
-        let (mut tasks, now) = (replica.repair_queue.list_tasks(), Instant::now());
-        tasks.retain(|(_, task)| task.lane == lane);
+        let (mut tasks, now) = (replica.repair_queue.list_startable_tasks(lane), Instant::now());
         let task_added = replica.repair_queue.wait_for_added_task(lane);
         match tasks.iter().map(|(_, task)| task.due_at).min() {
             None => {
-                if lane == Lane::Retry {
+                if lane == Lane::Retry && replica.repair_queue.count_tasks(lane) == 0 {
                     // The tasks that failed have ended, so the worker is no longer failing.
                     worker.record_success();
                 }

@@ -1,6 +1,10 @@
-//! What one disk knows about the objects that lack holders. Healthy objects take no memory.
+//! What one disk knows about the objects that lack holders.
+//!
+//! Its memory does not grow with their number. [`MAX_BACKLOG`] bounds the objects that the disk lacks
+//! itself, and `omissions` those that only other members lack.
 
 pub(crate) mod checked;
+mod omissions;
 #[cfg(test)]
 mod tests;
 
@@ -9,17 +13,22 @@ use std::iter::once;
 use std::ops::Bound;
 use std::time::Duration;
 
-use barrow_protocol::messages::MissingHolders;
+use barrow_protocol::messages::{MissingHolders, OMITTED_OBJECTS_ID};
 use barrow_protocol::reports::{LATE_THRESHOLD, RepairStatus};
 use barrow_replica::RepairListener;
-use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadRef};
+use barrow_types::{Limit, MemberSet, READ_QUORUM, RegisterId, UploadRef, mark_rare_branch};
 use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Notify, broadcast, oneshot};
 use tokio::time::Instant;
 
 use self::checked::CheckedObjects;
+use self::omissions::Omissions;
 
+/// The tasks that one source may keep in the queue, at about 700 bytes each. The sources are the changes
+/// during a catch-up, a pass, the objects that peers lack too, and later changes.
+pub(crate) const MAX_BACKLOG: Limit<usize> = Limit::new(8192, 1);
+const TASK_SOURCE_COUNT: usize = 4;
 /// How long a new object is left to the gateway that published it, which records late holders.
 const SETTLE_DELAY: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -55,6 +64,8 @@ pub struct CheckResult {
     pub needs_repair: bool,
     /// Whether the register records this disk as a holder, but its files failed the check.
     pub is_damaged: bool,
+    /// Whether every node understands a list that omits objects.
+    pub may_be_omitted: bool,
 }
 
 impl CheckResult {
@@ -101,6 +112,8 @@ pub struct Task {
     pub pending_bytes: u64,
     pub due_at: Instant,
     attempt_count: u32,
+    /// Whether the check after the latest attempt is pending. It usually removes the task.
+    awaits_check: bool,
 }
 
 /// The checks that wait for `audit`, and the callers that wait for them.
@@ -120,6 +133,9 @@ impl PendingChecks {
 #[derive(Default)]
 struct RepairQueueState {
     entries: BTreeMap<RegisterId, Entry>,
+    /// The tasks in `entries`, indexed by [`Lane`].
+    task_counts: [usize; 2],
+    omissions: Omissions,
     checks: PendingChecks,
     has_running_checks: bool,
     /// The registers of the running checks with [`Check::Files`].
@@ -150,6 +166,28 @@ impl RepairQueueState {
 
     fn is_auditing(&self) -> bool {
         self.finished_pass < self.requested_pass
+    }
+
+    fn insert_entry(&mut self, register: RegisterId, entry: Entry) {
+        self.omissions.count_added_entry(entry.lacking);
+        entry.task.inspect(|task| self.task_counts[task.lane as usize] += 1);
+        self.entries.insert(register, entry);
+    }
+
+    fn remove_entry(&mut self, register: RegisterId) -> Option<Entry> {
+        let entry = self.entries.remove(&register)?;
+        self.omissions.count_removed_entry(entry.lacking);
+        entry.task.inspect(|task| self.task_counts[task.lane as usize] -= 1);
+        Some(entry)
+    }
+
+    fn try_omit(&mut self, result: &CheckResult) -> bool {
+        result.may_be_omitted && !result.needs_repair && self.omissions.try_omit(result.lacking)
+    }
+
+    fn invalidate_entries(&mut self) {
+        self.outdated_pass = self.requested_pass;
+        self.requested_pass += 1;
     }
 }
 
@@ -207,6 +245,10 @@ impl RepairQueue {
         self.check_added.notify_one();
     }
 
+    pub(crate) fn count_pending_checks(&self) -> usize {
+        self.state.lock().checks.registers.len()
+    }
+
     pub(crate) fn take_checks(&self) -> PendingChecks {
         let mut state = self.state.lock();
         state.has_running_checks = true;
@@ -247,10 +289,10 @@ impl RepairQueue {
 
     /// Returns the next of `changes`, or `None` once they have ended. If some were missed, the
     /// entries are incomplete until another pass.
-    pub(crate) async fn receive_change(
+    pub(crate) async fn receive_changes(
         &self,
-        changes: &mut broadcast::Receiver<RegisterId>,
-    ) -> Option<RegisterId> {
+        changes: &mut broadcast::Receiver<Vec<RegisterId>>,
+    ) -> Option<Vec<RegisterId>> {
         loop {
             match changes.recv().await {
                 Err(RecvError::Lagged(_)) => self.invalidate_entries(),
@@ -260,9 +302,7 @@ impl RepairQueue {
     }
 
     pub(crate) fn invalidate_entries(&self) {
-        let mut state = self.state.lock();
-        state.outdated_pass = state.requested_pass;
-        state.requested_pass += 1;
+        self.state.lock().invalidate_entries();
         self.pass_requested.notify_one();
     }
 
@@ -277,12 +317,26 @@ impl RepairQueue {
         self.state.lock().requested_pass
     }
 
+    /// Returns the number of the pass.
+    pub(crate) fn start_pass(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.omissions.start_pass();
+        state.requested_pass
+    }
+
     pub(crate) fn is_pass_requested(&self, pass: u64) -> bool {
         self.state.lock().finished_pass < pass
     }
 
     pub(crate) fn finish_pass(&self, pass: u64) {
-        self.state.lock().finished_pass = pass;
+        let mut state = self.state.lock();
+        state.finished_pass = pass;
+        state.omissions.finish_pass();
+    }
+
+    /// Returns whether the objects of `result` need no entry, and then records the members that lack them.
+    pub(crate) fn try_omit(&self, result: &CheckResult) -> bool {
+        self.state.lock().try_omit(result)
     }
 
     /// Schedules a check of the objects in the disk's damage record.
@@ -344,7 +398,7 @@ impl RepairQueue {
         result: Option<CheckResult>,
     ) {
         let mut state = self.state.lock();
-        let previous = state.entries.remove(&register);
+        let previous = state.remove_entry(register);
         state.has_unstored_damage |= match &result {
             Some(result) if result.is_damaged => {
                 let is_new = state.damaged.insert(register);
@@ -353,8 +407,17 @@ impl RepairQueue {
             }
             _ => state.damaged.remove(&register),
         };
-        let Some(result) = result else { return };
+        let Some(result) = result.filter(|result| !state.try_omit(result)) else { return };
         let CheckResult { upload, object_size, lacking, needs_repair, .. } = result;
+        let is_new_task = needs_repair && !result.is_damaged && previous.is_none();
+        if is_new_task
+            && check == Check::Record
+            && state.task_counts[Lane::Regular as usize] >= TASK_SOURCE_COUNT * MAX_BACKLOG.get()
+        {
+            mark_rare_branch!("a disk leaves a missing object to its next inventory pass");
+            state.invalidate_entries();
+            return self.pass_requested.notify_one();
+        }
         // Only an object that appears while the disk is watching can be new.
         let is_new = !result.is_damaged && state.finished_pass > 0;
         let deadline = Instant::now() + if is_new { LATE_THRESHOLD } else { Duration::ZERO };
@@ -369,15 +432,24 @@ impl RepairQueue {
             .filter(|entry| entry.upload == upload && needs_repair)
             .map_or((None, None), |entry| (entry.task, entry.repair_error));
         let mut entry = Entry { upload, lacking, repair_error, deadlines, task };
-        if needs_repair && entry.task.is_none() {
+        if let Some(task) = &mut entry.task {
+            if std::mem::take(&mut task.awaits_check) {
+                self.task_added[task.lane as usize].notify_one();
+            }
+        } else if needs_repair {
             let delay = if check == Check::Record { SETTLE_DELAY } else { Duration::ZERO };
             let pending_bytes = object_size / READ_QUORUM as u64;
             let due_at = Instant::now() + delay;
+            let lane = Lane::Regular;
             entry.task =
-                Some(Task { lane: Lane::Regular, pending_bytes, due_at, attempt_count: 0 });
-            self.task_added[Lane::Regular as usize].notify_one();
+                Some(Task { lane, pending_bytes, due_at, attempt_count: 0, awaits_check: false });
+            self.task_added[lane as usize].notify_one();
         }
-        state.entries.insert(register, entry);
+        state.insert_entry(register, entry);
+    }
+
+    pub(crate) fn list_registers(&self) -> Vec<RegisterId> {
+        self.state.lock().entries.keys().copied().collect()
     }
 
     pub(crate) fn list_missing_holders(
@@ -390,12 +462,15 @@ impl RepairQueue {
             .entries
             .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let now = Instant::now();
-        entries.take(limit).map(|(&id, entry)| (id, entry.to_missing_holders(now))).collect()
+        let lacking = state.omissions.get_members();
+        let omitted = (after.is_none() && !lacking.is_empty())
+            .then(|| (OMITTED_OBJECTS_ID, MissingHolders { lacking, ..Default::default() }));
+        let listed = entries.map(|(&id, entry)| (id, entry.to_missing_holders(now)));
+        omitted.into_iter().chain(listed).take(limit).collect()
     }
 
     pub(crate) fn count_tasks(&self, lane: Lane) -> usize {
-        let state = self.state.lock();
-        state.entries.values().filter(|it| it.task.is_some_and(|task| task.lane == lane)).count()
+        self.state.lock().task_counts[lane as usize]
     }
 
     pub(crate) fn is_backlog_partial(&self) -> bool {
@@ -406,13 +481,11 @@ impl RepairQueue {
         self.state.lock().is_backlog_partial = is_partial;
     }
 
-    pub(crate) fn list_tasks(&self) -> Vec<(RegisterId, Task)> {
+    /// Omits the tasks that await a check, which would repeat a finished repair while checks lag.
+    pub(crate) fn list_startable_tasks(&self, lane: Lane) -> Vec<(RegisterId, Task)> {
         let state = self.state.lock();
-        state
-            .entries
-            .iter()
-            .filter_map(|(&register, entry)| Some((register, entry.task?)))
-            .collect()
+        let tasks = state.entries.iter().filter_map(|(&id, entry)| Some((id, entry.task?)));
+        tasks.filter(|(_, task)| task.lane == lane && !task.awaits_check).collect()
     }
 
     pub(crate) fn set_pending_bytes(&self, register: RegisterId, pending_bytes: u64) {
@@ -422,7 +495,10 @@ impl RepairQueue {
     }
 
     pub(crate) fn set_lane(&self, register: RegisterId, lane: Lane) {
-        if let Some(Entry { task: Some(task), .. }) = self.state.lock().entries.get_mut(&register) {
+        let RepairQueueState { entries, task_counts, .. } = &mut *self.state.lock();
+        if let Some(Entry { task: Some(task), .. }) = entries.get_mut(&register) {
+            task_counts[task.lane as usize] -= 1;
+            task_counts[lane as usize] += 1;
             task.lane = lane;
             self.task_added[lane as usize].notify_one();
         }
@@ -451,6 +527,7 @@ impl RepairQueue {
             let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(task.attempt_count));
             task.due_at = Instant::now() + delay.min(MAX_RETRY_DELAY);
             task.attempt_count += 1;
+            task.awaits_check = true;
             *repair_error = error.filter(|_| task.attempt_count >= REPORTED_FAILURE_COUNT);
         }
         self.schedule_file_check(register);

@@ -99,6 +99,10 @@ pub struct ListMissingHolders {
     pub confirmation_age: Duration,
 }
 
+/// The first entry of a disk's list has this id if the list omits objects that other members lack. Its
+/// `lacking` has those members.
+pub const OMITTED_OBJECTS_ID: RegisterId = RegisterId([0; 32]);
+
 /// The flags are valid on the first page.
 #[derive(Default, Serialize, Deserialize)]
 pub struct MissingHoldersPage {

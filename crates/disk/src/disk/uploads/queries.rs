@@ -51,12 +51,13 @@ impl Disk {
         Ok(self.find_files(upload).await?.into_iter().collect())
     }
 
-    /// Returns up to `limit` uploads that have a directory, in ascending order after `after`.
+    /// Returns the uploads that have a directory, in ascending order after `after`. The result has at
+    /// least `min_count` unless no more follow, and ends with a prefix, so that no page lists one again.
     /// It skips the directories in `uploads/` that cannot be listed, and also returns their error.
     pub async fn list_uploads(
         &self,
         after: Option<UploadRef>,
-        limit: usize,
+        min_count: usize,
     ) -> DiskResult<(Vec<UploadRef>, DiskResult<()>)> {
         self.run_job(IoClass::Metadata, move |_, file_system| {
             let names = file_system.list_directory(UPLOADS_DIRECTORY)?;
@@ -73,12 +74,11 @@ impl Disk {
                 };
                 let parsed = names.iter().filter_map(|name| parse_upload_name(name));
                 uploads.extend(parsed.filter(|&upload| Some(upload) > after));
-                if uploads.len() >= limit {
+                if uploads.len() >= min_count {
                     break;
                 }
             }
             uploads.sort_unstable();
-            uploads.truncate(limit);
             Ok((uploads, result))
         })
         .await
