@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
-"""Store many sharded objects on one set, and time status, a listing, a restart and a refill.
+"""Store many sharded objects on one set, and time the work that could grow with their number.
 
-The disks are directories on tmpfs. Each object takes 36 inodes and 140 KB of memory there, so 560,000
-need 80 GB and a tmpfs with nr_inodes=0. It needs boto3, and prints one JSON line per run.
+One node is down while half of the objects are written. The disks are directories on tmpfs. Each object
+takes 36 inodes and 150 KB of memory there, so 560,000 need 85 GB and a tmpfs with nr_inodes=0.
+It needs boto3, and prints each result as it comes and one JSON line per run.
 """
 
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Iterator
 from pathlib import Path
 
 from barrow_cluster import BarrowCluster
@@ -26,24 +28,16 @@ from usage import read_peak_rss_mb
 CLIENT_COUNT = 200
 # The smallest object with shards. A smaller one is stored in its register.
 OBJECT_SIZE = "13KiB"
+BUCKETS = ("before-outage", "during-outage")
 STATUS_INTERVAL_S = 1
-
-
-def measure_seconds(action: Callable[[], object]) -> float:
-    start_time = time.monotonic()
-    action()
-    seconds = round(time.monotonic() - start_time, 2)
-    print(f"{action.__name__}: {seconds} s", file=sys.stderr)
-    return seconds
+OPTIONAL_PHASES = ("restart", "refill", "drain")
 
 
 def count_watches(pid: int) -> int:
     count = 0
     for path in Path(f"/proc/{pid}/fdinfo").iterdir():
-        try:
+        with contextlib.suppress(FileNotFoundError):
             count += path.read_text().count("inotify wd:")
-        except FileNotFoundError:
-            continue
     return count
 
 
@@ -51,31 +45,55 @@ class ManyObjectsRun:
     def __init__(self, run: Run) -> None:
         assert isinstance(run.cluster, BarrowCluster)
         self.run, self.cluster = run, run.cluster
-        self.load_report: Report = {}
+        self.report: Report = {"s3load_exit_status": 0}
+        self.objects_per_client = run.options.objects // CLIENT_COUNT // len(BUCKETS)
         self.restarted_process: Process | None = None
+        self.slowest_status_s = 0.0
 
-    def store_objects(self) -> None:
+    def record_result(self, name: str, value: object) -> None:
+        self.report[name] = value
+        print(f"{name}={value}", end=" ", file=sys.stderr, flush=True)
+
+    @contextlib.contextmanager
+    def measure_seconds(self, name: str) -> Iterator[None]:
+        start_time = time.monotonic()
+        yield
+        self.record_result(f"{name}_s", round(time.monotonic() - start_time, 2))
+
+    def store_objects(self, bucket: str) -> None:
         arguments = f"--clients {CLIENT_COUNT} --object-size {OBJECT_SIZE} --deadline 3600"
-        arguments += f" --objects-per-client {self.run.options.objects // CLIENT_COUNT}"
-        load = self.run.start_load(f"{arguments} --read-window 1 --verify-deadline 10")
-        for phase in ("ingest", "read", "verify"):
-            load.wait_for_phase(phase)
+        arguments += f" --bucket {bucket} --objects-per-client {self.objects_per_client}"
+        load = self.run.start_load(f"{arguments} --read-window 1 --verify-deadline 3")
+        load.wait_for_phase("ingest")
+        with self.measure_seconds(f"store_{bucket.replace('-', '_')}"):
             load.start_phase()
-        self.load_report = load.read_report()
-        self.wait_until_healthy()
+            load.wait_for_phase("read")
+        load.start_phase()
+        load.wait_for_phase("verify")
+        load.start_phase()
+        self.report["s3load_exit_status"] |= load.read_report()["s3load_exit_status"]
 
-    def check_status(self) -> bool:
-        return self.cluster.run_admin("status", check=False).startswith("Health   healthy")
+    def check_health(self) -> bool:
+        start_time = time.monotonic()
+        output = self.cluster.run_admin("status", check=False)
+        self.slowest_status_s = max(self.slowest_status_s, time.monotonic() - start_time)
+        return output.startswith("Health   healthy")
 
     def wait_until_healthy(self) -> None:
-        while not self.check_status():
+        while not self.check_health():
             time.sleep(STATUS_INTERVAL_S)
+
+    def time_commands(self, prefix: str) -> None:
+        for command in (["status"], ["at-risk"], ["can-stop", "node1"]):
+            with self.measure_seconds(prefix + command[0].replace("-", "_")):
+                self.cluster.run_admin(*command, check=False)
 
     def list_objects(self) -> None:
         paginator = create_client(self.cluster, 1, 1).get_paginator("list_objects_v2")
-        count = sum(page["KeyCount"] for page in paginator.paginate(Bucket="masters"))
-        expected_count = self.run.options.objects // CLIENT_COUNT * CLIENT_COUNT
-        assert count == expected_count, f"{count} objects are listed instead of {expected_count}"
+        expected_count = self.objects_per_client * CLIENT_COUNT
+        for bucket in BUCKETS:
+            count = sum(page["KeyCount"] for page in paginator.paginate(Bucket=bucket))
+            assert count == expected_count, f"{bucket} lists {count} of {expected_count} objects"
 
     def kill_first_node(self) -> None:
         os.kill(self.cluster.pids[0], signal.SIGKILL)
@@ -85,41 +103,58 @@ class ManyObjectsRun:
         while Path(f"/proc/{self.cluster.pids[0]}").exists():
             time.sleep(0.1)
 
-    def start_first_node(self) -> None:
+    def start_first_node(self, phase: str) -> None:
+        """Start the node, and record the time until the set is healthy as that of `phase`."""
         config_path = self.cluster.directory / "cluster.toml"
         command = [self.cluster.binary, "server", "--config", config_path, "--node", "node0"]
         cpus = self.run.options.server_cpus
-        process = start_process(self.run.stack, cpus, command, stderr=subprocess.DEVNULL)
-        self.restarted_process, self.cluster.pids[0] = process, process.pid
-        self.wait_until_healthy()
+        with self.measure_seconds(phase):
+            process = start_process(self.run.stack, cpus, command, stderr=subprocess.DEVNULL)
+            self.restarted_process, self.cluster.pids[0] = process, process.pid
+            self.wait_until_healthy()
+        self.record_result(f"{phase}_rss_mb", read_peak_rss_mb(self.cluster.pids[:2]))
 
-    def measure_memory(self) -> Report:
-        pids = self.cluster.pids[:2]
-        return {"peak_rss_mb": read_peak_rss_mb(pids), "watches": list(map(count_watches, pids))}
+    def run_outage(self) -> None:
+        self.kill_first_node()
+        first_address = self.cluster.addresses.pop(0)
+        self.store_objects(BUCKETS[1])
+        self.time_commands("outage_")
+        self.cluster.addresses.insert(0, first_address)
+        self.start_first_node("return")
 
     def run_phases(self) -> Report:
-        report: Report = {"store_s": measure_seconds(self.store_objects)}
-        report["stored"] = self.measure_memory()
-        report["status_s"] = [measure_seconds(self.check_status) for _ in range(3)]
-        report["listing_s"] = measure_seconds(self.list_objects)
-        self.kill_first_node()
-        report["restart_s"] = measure_seconds(self.start_first_node)
-        report["restarted"] = self.measure_memory()
-        self.kill_first_node()
-        disk_directory = self.run.disk_set.mount_points[0]
-        shutil.rmtree(disk_directory)
-        disk_directory.mkdir()
-        report["refill_s"] = measure_seconds(self.start_first_node)
-        report["refilled"] = self.measure_memory()
-        return report | {"s3load_exit_status": self.load_report["s3load_exit_status"]}
+        phases = self.run.options.phases
+        self.store_objects(BUCKETS[0])
+        self.wait_until_healthy()
+        self.run_outage()
+        self.time_commands("")
+        with self.measure_seconds("listing"):
+            self.list_objects()
+        self.record_result("watches", count_watches(self.cluster.pids[1]))
+        if "restart" in phases:
+            self.kill_first_node()
+            self.start_first_node("restart")
+        if "refill" in phases:
+            self.kill_first_node()
+            shutil.rmtree(self.run.disk_set.mount_points[0])
+            self.run.disk_set.mount_points[0].mkdir()
+            self.start_first_node("refill")
+        if "drain" in phases:
+            with self.measure_seconds("drain"):
+                self.cluster.run_admin("drain", "node0/disk0", "--wait")
+            self.record_result("drain_rss_mb", read_peak_rss_mb(self.cluster.pids[:2]))
+        self.record_result("slowest_status_s", round(self.slowest_status_s, 2))
+        print(file=sys.stderr)
+        return self.report
 
 
 def main() -> int:
     parser = create_parser(__doc__, time_scale=1)
     add_benchmark_options(parser)
     parser.add_argument("--objects", type=int, default=56_000)
+    parser.add_argument("--phases", nargs="*", default=OPTIONAL_PHASES, choices=OPTIONAL_PHASES)
     options = parse_options(parser)
-    variant = Variant("many-objects", "", "tmpfs")
+    variant = Variant("many-objects", "", "tmpfs", spares_per_node=int("drain" in options.phases))
     return run_variants(options, [variant], lambda run: ManyObjectsRun(run).run_phases())
 
 
