@@ -31,7 +31,7 @@ pub use barrow_disk_types::{
     DigestGroup, Digests, GroupTotals, IndexRow, IndexTotals, RegisterVersion,
 };
 use barrow_runtime::Environment;
-use barrow_types::RegisterId;
+use barrow_types::{RegisterId, mark_rare_branch};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
@@ -251,6 +251,16 @@ impl Registers {
     ) -> DiskResult<(Reply, StartVector)> {
         let writer = self.get_writer();
         writer.database.check_voting()?;
+        if let Request::Prepare(ballot) = request
+            && self.0.io.is_known_to_seek()
+        {
+            // A ballot that changes nothing need not wait for the registers' turn on a hard disk.
+            let (mut state, starts) = self.read_state(writer.database.clone(), id).await?;
+            if ballot <= state.promised && fence.is_none() {
+                mark_rare_branch!("a prepare request is answered without a commit");
+                return Ok((state.handle_request(request), starts));
+            }
+        }
         let limit = GrowthLimit { space: self.0.space.clone(), is_deletion };
         let byte_count = match &request {
             Request::Prepare(_) => 0,
@@ -280,6 +290,16 @@ impl Registers {
     pub async fn read_vote(&self, id: RegisterId) -> DiskResult<(Vote, StartVector)> {
         let database = self.get_database();
         database.check_read_voting()?;
+        let (state, starts) = self.read_state(database, id).await?;
+        Ok((state.into_vote(), starts))
+    }
+
+    /// Returns the durable state of a register, and then the starts that the disk knows.
+    async fn read_state(
+        &self,
+        database: Arc<Database>,
+        id: RegisterId,
+    ) -> DiskResult<(AcceptorState, StartVector)> {
         let state = match database.find_in_memory(id) {
             Some(state) => state,
             None => {
@@ -292,7 +312,7 @@ impl Registers {
         };
         let mut starts = database.get_member_state().starts;
         starts.merge(&self.0.unstored_starts.lock());
-        Ok((state.into_vote(), starts))
+        Ok((state, starts))
     }
 }
 

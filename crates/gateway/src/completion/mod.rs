@@ -6,6 +6,7 @@
 //! has ended unpublished.
 
 pub(crate) mod assembly;
+mod early_manifest;
 pub(crate) mod holders;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Retry, WriteKind, inherit_deadline, run_as_deferrable};
 use barrow_types::{Manifest, ObjectData, Timestamp};
 
+use self::early_manifest::EarlyManifest;
 use self::holders::HolderSearch;
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey};
 use crate::manifests::StoredManifest;
@@ -103,9 +105,11 @@ impl Completion {
             Retry::new(&key.set.environment, "completing the upload", CONTENTION_TIMEOUT)
                 .with_min_attempts(MIN_EPOCH_ATTEMPTS);
         loop {
-            let result = match key.change_record_idempotently(begin).await {
+            let (start, early) =
+                self.begin_with_early_manifest(key.change_record_idempotently(begin)).await;
+            let result = match start {
                 Ok(Ok(CompletionStart::Published(object))) => Ok(object),
-                Ok(Ok(CompletionStart::Running(upload))) => self.run_epoch(&upload).await,
+                Ok(Ok(CompletionStart::Running(upload))) => self.run_epoch(&upload, early).await,
                 Ok(Err(KeyError::OtherCompletion(epoch))) => {
                     self.gateway.wait_for_epoch_end(key, *upload_id, epoch).await?;
                     Err(StoreError::Contended)
@@ -146,14 +150,19 @@ impl Completion {
     }
 
     /// Ends the running epoch of `upload`, by publishing it or by reopening it.
-    async fn run_epoch(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
+    async fn run_epoch(
+        &self,
+        upload: &Upload,
+        early: Option<EarlyManifest>,
+    ) -> Result<PublishedObject, StoreError> {
         let signer = self.request.signer.as_deref();
-        let error = match self.gateway.run_as_signer(signer, self.publish_upload(upload)).await {
-            Ok(object) => return Ok(object),
-            // The change below decides the outcome.
-            Err(StoreError::OutcomeUnknown) => StoreError::Contended,
-            Err(error) => error,
-        };
+        let error =
+            match self.gateway.run_as_signer(signer, self.publish_upload(upload, early)).await {
+                Ok(object) => return Ok(object),
+                // The change below decides the outcome.
+                Err(StoreError::OutcomeUnknown) => StoreError::Contended,
+                Err(error) => error,
+            };
         let reopen = |record: &mut KeyRecord| {
             record.reopen_upload(upload.id, upload.epoch);
             match record.find_upload(upload.id) {
@@ -165,14 +174,18 @@ impl Completion {
         outcome.unwrap_or(Err(StoreError::OutcomeUnknown))
     }
 
-    async fn publish_upload(&self, upload: &Upload) -> Result<PublishedObject, StoreError> {
+    async fn publish_upload(
+        &self,
+        upload: &Upload,
+        early: Option<EarlyManifest>,
+    ) -> Result<PublishedObject, StoreError> {
         let (key, CompleteRequest { conditions, .. }) = (&self.key, &self.request);
         let bucket = self.gateway.confirm_bucket(key).await?;
         let settings = upload.get_settings().filter(|it| it.bucket_generation == bucket.generation);
         let settings = settings.ok_or(StoreError::NoSuchUpload)?;
 
         let (summary, additional_crc64, mut manifest) =
-            self.store_manifest(settings, upload.initiated).await?;
+            self.store_manifest(settings, upload.initiated, early).await?;
         manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
         // Rebuilding shards may have taken minutes since the request was authorized, and `bucket` read.
         if let Some(key_id) = &self.request.signer {
@@ -211,6 +224,7 @@ impl Completion {
         &self,
         settings: &MultipartSettings,
         initiated: Timestamp,
+        mut early: Option<EarlyManifest>,
     ) -> Result<(PublishedObject, Option<u64>, StoredManifest), StoreError> {
         let Self { gateway, key, request, .. } = self;
         let upload = key.get_upload_ref(request.upload_id);
@@ -240,7 +254,11 @@ impl Completion {
                 transfer.await.map_err(|_| StoreError::NoPermit)?;
                 continue;
             }
-            if let Some(stored) = search.run_round(&manifest, &selected, respondents).await? {
+            let stored = match early.take() {
+                Some(early) => early.confirm_manifest(&manifest, &selected, respondents).await,
+                None => search.run_round(&manifest, &selected, respondents).await?,
+            };
+            if let Some(stored) = stored {
                 let additional_crc64 = compute_additional_crc64(&summary.checksum, &manifest.parts);
                 return Ok((summary, additional_crc64, stored));
             }

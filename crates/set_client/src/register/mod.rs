@@ -16,7 +16,7 @@ pub(crate) mod space;
 
 use std::time::Duration;
 
-use barrow_consensus::{Commit, Payload, Proposal, Proposer, StartVector};
+use barrow_consensus::{Commit, Payload, Proposer, StartVector};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{RegisterRecord, decode_record, encode_record};
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, WRITE_QUORUM, mark_rare_branch};
@@ -27,6 +27,7 @@ use self::contention::Contention;
 use self::phases::PhaseError;
 use self::space::WriteKind;
 use crate::client::SetClient;
+use crate::resources::proposer_locks::SavedRound;
 use crate::retry::Retry;
 
 /// No new round starts after this long. Stock clients wait 60 s for a response.
@@ -158,7 +159,7 @@ impl SetClient {
         &self,
         id: RegisterId,
         quorum: usize,
-        mut previous: Option<Proposal>,
+        mut previous: Option<SavedRound>,
         mut fence: Option<StartVector>,
         mut retry: Retry,
         change: &mut PayloadChange<'_>,
@@ -182,8 +183,8 @@ impl SetClient {
                 // Only a prepare phase learns of starts before anything is sent. A member that has
                 // missed one would accept an outdated result, and the next round would have to adopt
                 // it. The committed ballot is promised already, so its prepare phase needs no fsync.
-                if let Some(committed) = previous.as_ref().filter(|_| fence.is_some()) {
-                    let prepare = proposer.prepare(committed.ballot);
+                if let Some(committed) = previous.as_ref().filter(|it| it.repeats_prepare) {
+                    let prepare = proposer.prepare(committed.proposal.ballot);
                     match self
                         .run_proposer_phase(id, quorum, &mut proposer, prepare, &mut fence)
                         .await
@@ -193,7 +194,7 @@ impl SetClient {
                     }
                 }
                 if let Some(committed) = previous.take() {
-                    proposer.continue_round(committed);
+                    proposer.continue_round(committed.proposal);
                 } else {
                     let prepare = proposer.prepare(contention.choose_ballot());
                     self.run_proposer_phase(id, quorum, &mut proposer, prepare, &mut fence).await?;

@@ -13,7 +13,8 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 /// A continued round sends its change without first seeing 9 disks. If they are gone, the outcome
-/// is unknown where a prepare phase would have failed definitely, so only recent rounds continue.
+/// is unknown where a prepare phase would have failed definitely. An older round therefore repeats its
+/// prepare phase, which needs no fsync and so proves less, or is dropped.
 const ROUND_LIFETIME: Duration = Duration::from_secs(1);
 /// Bytes of saved rounds per generation.
 const GENERATION_SIZE: usize = 1 << 20;
@@ -26,7 +27,7 @@ tokio::task_local! {
 }
 
 /// Limits the changes of such requests to at most every second round of a busy register. `request` must
-/// repeat them after a timeout.
+/// repeat them after a timeout or an unknown outcome.
 pub fn run_as_deferrable<F: Future>(request: F) -> impl Future<Output = F::Output> {
     DEFERRABLE_SCOPE.scope((), request)
 }
@@ -58,6 +59,14 @@ struct CommittedRounds {
     new: BTreeMap<LockId, (Proposal, Instant)>,
     old: BTreeMap<LockId, (Proposal, Instant)>,
     new_size: usize,
+}
+
+/// A round that this node has committed, and that the next change may continue.
+#[derive(Debug, PartialEq)]
+pub struct SavedRound {
+    pub proposal: Proposal,
+    /// Whether a prepare phase with the ballot of `proposal` must come first.
+    pub repeats_prepare: bool,
 }
 
 pub struct ProposerLock<'a> {
@@ -96,12 +105,14 @@ impl ProposerLocks {
 
 impl ProposerLock<'_> {
     /// Removes the saved round, because it may be continued only once. It may have any age if the
-    /// caller `repeats_prepare`.
-    pub(crate) fn take_committed_round(&self, repeats_prepare: bool) -> Option<Proposal> {
+    /// change `has_fence`, or is deferrable.
+    pub(crate) fn take_committed_round(&self, has_fence: bool) -> Option<SavedRound> {
         let mut rounds = self.locks.rounds.lock();
         let (proposal, time) =
             rounds.new.remove(&self.id).or_else(|| rounds.old.remove(&self.id))?;
-        (repeats_prepare || time.elapsed() < ROUND_LIFETIME).then_some(proposal)
+        let is_recent = time.elapsed() < ROUND_LIFETIME;
+        let is_usable = is_recent || has_fence || DEFERRABLE_SCOPE.try_get().is_ok();
+        is_usable.then_some(SavedRound { proposal, repeats_prepare: has_fence || !is_recent })
     }
 
     pub(crate) fn save_committed_round(&self, proposal: Proposal) {
@@ -146,6 +157,20 @@ mod tests {
         assert_eq!(lock.take_committed_round(false), None);
         drop(lock);
         assert!(locks.queues.lock().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deferrable_proposer_continues_an_old_round_after_a_prepare_phase() {
+        let locks = ProposerLocks::default();
+        let id = (SetId(0), SetGeneration::FIRST, RegisterId::for_bucket("masters"));
+        let lock = locks.acquire_lock(id, || false).await;
+        let take_old_round = async || {
+            lock.save_committed_round(Proposal::default());
+            tokio::time::advance(ROUND_LIFETIME).await;
+            lock.take_committed_round(false).map(|round| round.repeats_prepare)
+        };
+        assert_eq!(take_old_round().await, None);
+        assert_eq!(run_as_deferrable(take_old_round()).await, Some(true));
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,0 +1,84 @@
+//! Sends the manifest of a small upload while its epoch begins, which saves a frame one of its commits.
+//!
+//! A manifest without an epoch has no effect, like that of an epoch that was reopened. Its receipts
+//! count only if the inventory within the epoch gives the same manifest. The publication voids those
+//! of members that have started since, as it does for any receipt.
+
+use std::future::pending;
+
+use barrow_protocol::versions::ResolvedPart;
+use barrow_types::{Manifest, MemberSet, mark_rare_branch};
+
+use super::Completion;
+use crate::manifests::StoredManifest;
+
+/// For a longer upload, the second inventory costs more than the commit.
+const MAX_PART_COUNT: usize = 16;
+
+pub(super) struct EarlyManifest {
+    manifest: Manifest,
+    members: MemberSet,
+    stored: StoredManifest,
+}
+
+impl Completion {
+    /// Runs `begin`. Meanwhile it sends the manifest, if the members answer in time and lack no shard.
+    pub(super) async fn begin_with_early_manifest<T>(
+        &self,
+        begin: impl Future<Output = T>,
+    ) -> (T, Option<EarlyManifest>) {
+        let mut early = None;
+        let send = async {
+            early = Box::pin(self.send_early_manifest()).await;
+            pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = begin => result,
+            never = send => never,
+        };
+        (result, early)
+    }
+
+    async fn send_early_manifest(&self) -> Option<EarlyManifest> {
+        let Self { key, request, .. } = self;
+        if request.parts.len() > MAX_PART_COUNT {
+            return None;
+        }
+        let upload = key.get_upload_ref(request.upload_id);
+        let mut resolved = key.set.resolve_parts(upload).await.ok()?;
+        let parts = request.select_parts(&mut resolved).ok()?;
+        let members = resolved.respondents.get_members();
+        has_all_shards(members, &parts).then(|| {
+            let infos = parts.into_iter().map(|part| part.info).collect();
+            let manifest = Manifest::new(request.key.clone(), upload.id, infos);
+            let stored = StoredManifest::send_manifest(key, &manifest, members).with_queue_delay();
+            EarlyManifest { manifest, members, stored }
+        })
+    }
+}
+
+impl EarlyManifest {
+    /// Returns the stored manifest, if the epoch would send the same `manifest` to the same members, and
+    /// 9 of them have stored it. `respondents` have reported `parts` within the epoch.
+    pub(super) async fn confirm_manifest(
+        mut self,
+        manifest: &Manifest,
+        parts: &[ResolvedPart],
+        respondents: MemberSet,
+    ) -> Option<StoredManifest> {
+        if self.manifest != *manifest
+            || self.members != respondents
+            || !has_all_shards(respondents, parts)
+        {
+            mark_rare_branch!("Complete drops its early manifest");
+            return None;
+        }
+        self.stored.wait_for_quorum().await.ok().map(|()| self.stored)
+    }
+}
+
+/// Returns whether each of `members` has or is writing its shard of all `parts`.
+fn has_all_shards(members: MemberSet, parts: &[ResolvedPart]) -> bool {
+    parts.iter().all(|part| part.select_missing(members).is_empty())
+}
