@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Store many sharded objects on one set, and time the work that could grow with their number.
 
-One node is down while half of the objects are written. The disks are directories on tmpfs. Each object
-takes 36 inodes and 150 KB of memory there, so 560,000 need 85 GB and a tmpfs with nr_inodes=0.
+In the phase `outage`, one node is down while half of them are written.
+The disks are directories on tmpfs. Each object takes 36 inodes and 150 KB of memory there, so
+560,000 need 85 GB and a tmpfs with nr_inodes=0.
 It needs boto3, and prints each result as it comes and one JSON line per run.
 """
 
@@ -28,9 +29,9 @@ from usage import read_peak_rss_mb
 CLIENT_COUNT = 200
 # The smallest object with shards. A smaller one is stored in its register.
 OBJECT_SIZE = "13KiB"
-BUCKETS = ("before-outage", "during-outage")
+BUCKETS = ("first-half", "second-half")
 STATUS_INTERVAL_S = 1
-OPTIONAL_PHASES = ("restart", "refill", "drain")
+OPTIONAL_PHASES = ("outage", "listing", "restart", "refill", "drain")
 
 
 def count_watches(pid: int) -> int:
@@ -126,10 +127,14 @@ class ManyObjectsRun:
         phases = self.run.options.phases
         self.store_objects(BUCKETS[0])
         self.wait_until_healthy()
-        self.run_outage()
+        if "outage" in phases:
+            self.run_outage()
+        else:
+            self.store_objects(BUCKETS[1])
         self.time_commands("")
-        with self.measure_seconds("listing"):
-            self.list_objects()
+        if "listing" in phases:
+            with self.measure_seconds("listing"):
+                self.list_objects()
         self.record_result("watches", count_watches(self.cluster.pids[1]))
         if "restart" in phases:
             self.kill_first_node()
