@@ -85,11 +85,16 @@ impl ConfigFile {
         validate_nodes(&self.nodes, &self.cluster.set_expansions)
     }
 
-    /// Returns the mean number of disks of a node that has not been removed, without spares. Every node
-    /// is a gateway for all sets, so its traffic follows this mean and not its own disks.
+    /// Returns the mean number of disks of a node that has not been removed. Every node is a gateway
+    /// for all sets, so its traffic follows this mean and not its own disks. Spares count only on a node
+    /// that has joined without disks, because they take members there.
     fn count_disks_per_node(&self) -> usize {
-        let disk_count: usize = self.nodes.iter().map(|node| node.disks.len()).sum();
-        disk_count.div_ceil(self.nodes.iter().filter(|node| !node.removed).count().max(1))
+        let nodes = self.nodes.iter().filter(|node| !node.removed);
+        let count_disks = |node: &NodeConfig| match node.disks.len() {
+            0 => node.spares.len(),
+            disk_count => disk_count,
+        };
+        nodes.clone().map(count_disks).sum::<usize>().div_ceil(nodes.count().max(1))
     }
 
     fn build_epochs(&self) -> Result<Vec<Arc<ClusterMap>>, ErrorKind> {
