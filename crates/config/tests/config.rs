@@ -99,7 +99,9 @@ fn admission_defaults_follow_the_disks_and_explicit_settings_stay_fixed() {
 #[test]
 fn node_that_joins_with_only_spares_does_not_lower_the_default_permits() {
     let spares = Vec::from_iter((0..60).map(|index| format!("/s{index}")));
-    let node = format!("\n[[nodes]]\nname = 'd'\nhost = 'd'\nexpansion = 1\nspares = {spares:?}");
+    let node = format!(
+        "\n[[nodes]]\nname = 'd'\nhost = 'd'\nexpansion = 1\ndisks = []\nspares = {spares:?}"
+    );
     let config = parse_config(&(create_text_with_disks(60, "") + &node)).unwrap();
     assert_eq!(config.admission.permits, 160);
 }

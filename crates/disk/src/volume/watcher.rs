@@ -138,6 +138,8 @@ struct WatcherState {
     /// The watch descriptor of each [`Target::Upload`].
     upload_watches: BTreeMap<UploadRef, i32>,
     skips_small_objects: bool,
+    /// The uploads that have no watch because their directory could not be read, with that error.
+    unreadable_uploads: BTreeMap<UploadRef, Errno>,
     /// The names of the files that this process is renaming or removing.
     ignored_names: Vec<String>,
     error: Option<Errno>,
@@ -201,6 +203,16 @@ impl Watcher {
         }
     }
 
+    /// Watches `upload` if its directory was unreadable before, and fails if it still is. Its files
+    /// must not count then. It may block.
+    pub fn restore_watch(self: &Arc<Self>, upload: UploadRef) -> io::Result<()> {
+        let find_error = || self.state.lock().unreadable_uploads.get(&upload).copied();
+        if find_error().is_some() {
+            self.watch_upload(upload);
+        }
+        find_error().map_or(Ok(()), |error| Err(error.into()))
+    }
+
     /// Returns whether some small objects have no watch.
     pub fn skips_small_objects(&self) -> bool {
         self.state.lock().skips_small_objects
@@ -262,13 +274,18 @@ impl Watcher {
                 }
             }
         }
+        let state = &mut *self.state.lock();
+        if let Target::Upload(upload) | Target::SmallObject(upload) = target {
+            match result {
+                Err(error @ (Errno::IO | Errno::ACCESS)) => {
+                    state.unreadable_uploads.insert(upload, error)
+                }
+                _ => state.unreadable_uploads.remove(&upload),
+            };
+        }
         match result {
-            // After such an error the caller's next operation fails too, so no file of the directory counts.
             Ok(()) | Err(Errno::NOENT | Errno::IO | Errno::ACCESS) => {}
-            Err(error) => {
-                let state = &mut *self.state.lock();
-                (state.error, state.error_count) = (Some(error), state.error_count + 1);
-            }
+            Err(error) => (state.error, state.error_count) = (Some(error), state.error_count + 1),
         }
     }
 

@@ -100,8 +100,11 @@ impl Disk {
         file_system: &dyn FileSystem,
         upload: UploadRef,
     ) -> DiskResult<Option<BTreeSet<UploadFile>>> {
+        self.restore_watch(upload)?;
         let listing = file_system.list_directory(&get_upload_path(upload));
-        let Some(names) = ignore_error(ErrorKind::NotFound, listing)? else {
+        // After an error, the caller may not reach the check that would add the watch.
+        let listing = ignore_error(ErrorKind::NotFound, listing);
+        let Some(names) = listing.inspect_err(|_| self.watch_upload(upload))? else {
             // A disk that was emptied a moment ago must not say that it never had the upload.
             self.check_token(file_system)?;
             return Ok(None);

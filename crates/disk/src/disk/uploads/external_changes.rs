@@ -22,6 +22,11 @@ impl Disk {
         }
     }
 
+    /// Precedes each result that makes the files of `upload` count.
+    pub(super) fn restore_watch(&self, upload: UploadRef) -> DiskResult<()> {
+        Ok(self.0.io.get_watcher().map_or(Ok(()), |watcher| watcher.restore_watch(upload))?)
+    }
+
     /// Returns whether only an inventory pass would find a file that is removed from a small object.
     pub fn has_unwatched_small_objects(&self) -> bool {
         self.0.io.get_watcher().is_some_and(|watcher| watcher.skips_small_objects())

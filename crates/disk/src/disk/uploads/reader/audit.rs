@@ -49,6 +49,7 @@ impl Disk {
         let first_batch = self.run_job(IoClass::Metadata, move |disk, file_system| {
             let Some(parts) = read_parts(file_system, upload, hash)? else { return Ok(None) };
             disk.watch_object(upload, &parts);
+            disk.restore_watch(upload)?;
             Audit { has_only_own_shards, ..Audit::new(upload, parts, HOLDER_FOOTER_SAMPLE_SIZE) }
                 .check_batch(disk, file_system)
                 .map(Some)
