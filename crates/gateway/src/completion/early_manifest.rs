@@ -10,6 +10,7 @@ use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{Manifest, MemberSet, mark_rare_branch};
 
 use super::Completion;
+use super::holders::MIN_OPTIONAL_HINT_WAIT;
 use crate::manifests::StoredManifest;
 
 /// For a longer upload, the second inventory costs more than the commit.
@@ -49,36 +50,32 @@ impl Completion {
         let mut resolved = key.set.resolve_parts(upload).await.ok()?;
         let parts = request.select_parts(&mut resolved).ok()?;
         let members = resolved.respondents.get_members();
-        has_all_shards(members, &parts).then(|| {
+        parts.iter().all(|part| part.select_missing(members).is_empty()).then(|| {
             let infos = parts.into_iter().map(|part| part.info).collect();
             let manifest = Manifest::new(request.key.clone(), upload.id, infos);
-            let stored = StoredManifest::send_manifest(key, &manifest, members).with_queue_delay();
+            let stored = StoredManifest::send_manifest(key, &manifest, members);
             EarlyManifest { manifest, members, stored }
         })
     }
 }
 
 impl EarlyManifest {
-    /// Returns the stored manifest, if the epoch would send the same `manifest` to the same members, and
-    /// 9 of them have stored it. `respondents` have reported `parts` within the epoch.
+    /// Returns the stored manifest, if the epoch would send the same `manifest` to the same members at
+    /// once, and 9 of them have stored it. `respondents` have reported `parts` within the epoch.
     pub(super) async fn confirm_manifest(
-        mut self,
+        self,
         manifest: &Manifest,
         parts: &[ResolvedPart],
         respondents: MemberSet,
     ) -> Option<StoredManifest> {
         if self.manifest != *manifest
             || self.members != respondents
-            || !has_all_shards(respondents, parts)
+            || parts.iter().any(|part| part.holders != respondents)
         {
             mark_rare_branch!("Complete drops its early manifest");
             return None;
         }
-        self.stored.wait_for_quorum().await.ok().map(|()| self.stored)
+        let mut stored = self.stored.with_queue_delay(MIN_OPTIONAL_HINT_WAIT);
+        stored.wait_for_quorum().await.ok().map(|()| stored)
     }
-}
-
-/// Returns whether each of `members` has or is writing its shard of all `parts`.
-fn has_all_shards(members: MemberSet, parts: &[ResolvedPart]) -> bool {
-    parts.iter().all(|part| part.select_missing(members).is_empty())
 }

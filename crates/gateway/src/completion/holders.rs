@@ -30,7 +30,7 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 /// Complete also waits for the hints of a member that its quorum does not need, if the member predicts
 /// that they take at most this long. Repair makes the others holders later. See journal/deferred-shards.md.
-const MIN_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(6);
+pub(super) const MIN_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(6);
 /// The wait for a long upload is this share of its duration, up to [`MAX_OPTIONAL_HINT_WAIT`].
 const OPTIONAL_HINT_WAIT_SHARE: f64 = 0.02;
 const MAX_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(20);

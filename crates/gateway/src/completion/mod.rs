@@ -20,6 +20,7 @@ use barrow_protocol::records::{
 use barrow_protocol::{PartDefect, StoreError};
 use barrow_set_client::{Retry, WriteKind, inherit_deadline, run_as_deferrable};
 use barrow_types::{Manifest, ObjectData, Timestamp};
+use futures::future::OptionFuture;
 
 use self::early_manifest::EarlyManifest;
 use self::holders::HolderSearch;
@@ -254,8 +255,10 @@ impl Completion {
                 transfer.await.map_err(|_| StoreError::NoPermit)?;
                 continue;
             }
-            let stored = match early.take() {
-                Some(early) => early.confirm_manifest(&manifest, &selected, respondents).await,
+            let confirm =
+                |it: EarlyManifest| it.confirm_manifest(&manifest, &selected, respondents);
+            let stored = match OptionFuture::from(early.take().map(confirm)).await.flatten() {
+                Some(stored) => Some(stored),
                 None => search.run_round(&manifest, &selected, respondents).await?,
             };
             if let Some(stored) = stored {
