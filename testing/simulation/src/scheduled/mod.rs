@@ -21,6 +21,7 @@ mod late_copies;
 mod listing;
 mod move_steps;
 mod moves;
+mod part_calls;
 mod parts;
 mod pause;
 mod placement;

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use barrow_consensus::Request;
-use barrow_protocol::envelope::{DiskCall, Envelope};
+use barrow_protocol::envelope::{CombinedCalls, DiskCall, Envelope};
 use barrow_protocol::messages::{Propose, ReadVote};
 use barrow_rpc::RpcError;
 use barrow_types::{NodeId, RegisterId, SET_SIZE};
@@ -47,6 +47,13 @@ impl Message {
 
     pub fn get_envelope(&self) -> Envelope<'_> {
         parse_envelope(&self.request)
+    }
+
+    fn list_combined_messages(&self) -> Vec<Self> {
+        let envelope = Some(self.get_envelope()).filter(|it| it.method == CombinedCalls::METHOD);
+        let calls = envelope.and_then(|it| it.decode_message::<CombinedCalls>().ok());
+        let requests = calls.into_iter().flat_map(|CombinedCalls(requests)| requests);
+        requests.map(|it| Self::new(self.sender, self.receiver, it, self.task)).collect()
     }
 }
 
@@ -198,7 +205,10 @@ impl MessageRules {
         }
     }
 
+    /// A rule for one of several combined calls applies to their whole message.
     pub(super) fn find_disruptions(&self, message: &Message) -> Disruptions {
-        self.state.lock().rules.values().find_map(|rule| rule(message)).unwrap_or_default()
+        let (state, combined) = (self.state.lock(), message.list_combined_messages());
+        let mut messages = std::iter::once(message).chain(&combined);
+        messages.find_map(|it| state.rules.values().find_map(|rule| rule(it))).unwrap_or_default()
     }
 }
