@@ -18,7 +18,7 @@ use crate::replica::Replica;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that matches its peers' latest rate asks them again only after this long. At peak every
 /// disk has a backlog, and asking at each check would be most of a node's calls.
-const PEER_RATE_RETENTION: Duration = Duration::from_secs(5);
+const PEER_RATE_RETENTION: Duration = Duration::from_secs(20);
 /// A disk that gets no shard for this long is no longer known to be slow.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A disk is slow once it has lost this much time, compared with one at [`MIN_RATE_RATIO`]. The rate

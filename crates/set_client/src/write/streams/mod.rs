@@ -13,6 +13,7 @@ use barrow_protocol::versions::{OpeningStates, PartState, find_highest_other, ma
 use barrow_types::{MemberIndex, MemberSet, PartVersion, SET_SIZE, SetId, WRITE_QUORUM};
 
 use crate::health::SetHealth;
+use crate::health::compute_median;
 use crate::health::selection::SetLoad;
 
 /// The time between two calls of [`StreamStates::review_streams`].
@@ -260,11 +261,17 @@ impl StreamStates {
     }
 
     /// Returns the members whose health is worth a call: those that are `behind` a quorum or, now
-    /// and then while the attempt makes no progress, all.
+    /// and then while the attempt makes no progress, all. With a spare stream, that begins only after the
+    /// delay that the disks have announced, for which every part waits at peak.
     pub fn select_members_to_poll(&self, behind: MemberSet) -> MemberSet {
         let review_count = self.time_without_progress.as_millis() / REVIEW_INTERVAL.as_millis();
+        let has_spare_stream =
+            ((self.unfinished - self.standby) | self.committed).len() > WRITE_QUORUM;
+        let is_overdue =
+            Some(self.time_without_progress) >= compute_median(self.delays.into_iter());
         let polls_all = self.committed.len() >= WRITE_QUORUM
-            || (review_count + 1).is_multiple_of(REVIEWS_PER_FULL_POLL);
+            || (review_count + 1).is_multiple_of(REVIEWS_PER_FULL_POLL)
+                && (is_overdue || !has_spare_stream);
         if polls_all { self.unfinished } else { behind }
     }
 

@@ -142,6 +142,25 @@ fn only_lagging_members_are_polled_until_the_attempt_stops_advancing() {
 }
 
 #[test]
+fn members_are_polled_within_their_announced_delay_only_without_a_spare_stream() {
+    for (stream_count, expected_reviews) in [(9, vec![11, 23]), (10, vec![23])] {
+        let mut states = create_states();
+        (0..SET_SIZE)
+            .for_each(|it| states.record_progress(it, create_opening(PartState::default(), 4)));
+        states.drop_streams((stream_count..SET_SIZE).collect());
+        let is_polling = |_: &u128| {
+            let polled = states.select_members_to_poll(MemberSet::EMPTY);
+            states.review_streams(Review::default()).unwrap();
+            !polled.is_empty()
+        };
+        assert_eq!(
+            Vec::from_iter((0..2 * REVIEWS_PER_FULL_POLL).filter(is_polling)),
+            expected_reviews
+        );
+    }
+}
+
+#[test]
 fn long_delay_postpones_the_attempt_unless_its_disk_is_slow_and_spare() {
     for is_slow in [false, true] {
         let (mut states, mut load) = (create_states(), SetLoad::default());
