@@ -204,7 +204,9 @@ impl Permit {
         let mut entry = self.remove_request().expect("the request has a permit");
         entry.request.set = set;
         let waiter = entry.waiter;
-        let backoff = REQUEUE_BACKOFF * u32::from(replace(&mut self.has_returned, true));
+        // A request that has timed out must not get another permit before it is refused.
+        let is_prompt = !replace(&mut self.has_returned, true) && Instant::now() < waiter.deadline;
+        let backoff = if is_prompt { Duration::ZERO } else { REQUEUE_BACKOFF };
         let set_grant = sleep(backoff).then(move |()| wait_for_set(waiter));
         self.wait_in_queue(entry, set_grant.boxed()).await
     }
