@@ -62,6 +62,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 700014, 700507 | The events described none of a key's versions | The check was wrong. The simulation removes the notification rule before its last phase, and still expected events if that phase added a replication rule | It expects none after the removal. The check before it is unchanged |
 | 2000003023 | A noncurrent version "has never been queued" for replication | **Open.** The build predates two fixes of the scan for existing versions | None |
 | 3100124 | A dead disk kept its member for ever, because an open upload might need it | The simulation was wrong. A fault had prevented the abort of an upload with an unacknowledged part in the format of 0.2.0, which no node can tell from a part that has lost shards | It repeats exactly those aborts after the faults. That replaces the abort of all uploads for seed 2000001013 |
+| 3100734 | 3 bodies started on a busy set, instead of 2 | The check measured the disks' rate with one tiny part, which no longer resets their window. By reading | It sends 3 parts. Its limit is unchanged |
+| 2000100154 | An access key expired early | **A defect.** A node that had just started created the key before it knew of an added set, and so missed that set's later counted time | The creation refreshes the map first. A scheduled test fails without that |
 
 | Commit | Seeds | Failed |
 |---|---|---|

@@ -41,6 +41,8 @@ impl Gateway {
     pub async fn create_key(&self, request: KeyRequest) -> Result<KeyDefinition, KeyCreationError> {
         let KeyRequest { id, secret, buckets, lifetime, creator } = request;
         self.refresh_revocations(None).await?;
+        // The key would expire early on a set whose counted time its creation has missed.
+        self.cluster.refresh_map().await?;
         // This only reads. While a set is unavailable, the creation fails without taking the id.
         let sets = self.cluster.list_active_sets();
         let existing = self.store_on_sets(&sets, &id, &AccessKeyRecord::default()).await?;
