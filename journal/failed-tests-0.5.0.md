@@ -17,3 +17,4 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `test_failed_requests_are_shown_and_are_not_ingest` | It found an element and read it in two calls. The chart reuses its elements by index, and replaces them when a time label scrolls in or out | Every dashboard test finds and reads or clicks an element in one script. The assertions are unchanged. A click is now a script's, after the same check that nothing covers the element |
 | `new_keys_leave_a_full_home` | It failed 2 of 6 runs on an empty tmpfs, and none on one that was 14% full. PutObject leaves a set that has 5% less free space than another, so the home never filled. The last key then stayed whenever the other set had a late disk | Its cluster has `placement.sample_count = 1`, so the home does fill. Three other set-ups that need a key on its home first store it inline, which pins it. The assertions are unchanged |
 | `test_set_whose_disks_are_opening_is_not_reported_as_lost`, a third time | `admin status --json` ran before any node listened. The test expected no output then, but the command prints a report without nodes | It skips that report |
+| `stopping_gateway_delivers_its_hints_first` | The gateway stopped 15 ms after the disk's errors had ended, while that disk was still out of service. The set-up had waited for any delivered hint, and one had presumably gone to a late disk during the upload | The set-up waits for a delivery to that disk. The assertion is unchanged |

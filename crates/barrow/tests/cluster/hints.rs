@@ -149,9 +149,16 @@ async fn start_slow_delivery(cluster: &Cluster, part_count: u64) -> Result<()> {
         Ok(count >= initial_count + part_count as f64)
     })
     .await?;
+    // A disk that was only late has hints too, whose deliveries must not pass for those to node 0.
+    wait_until("the other disks have every shard", || async {
+        Ok(cluster.get_holders(BUCKET, "master").await?.len() == 11)
+    })
+    .await?;
+    let count_deliveries = || get_gateway_metric(cluster, "barrow_hints_delivered_total");
+    let initial_count = count_deliveries().await?;
     cluster.set_fault(&disk.id, "--error-rate 0").await?;
     wait_until("the first hint is delivered", || async {
-        Ok(get_gateway_metric(cluster, "barrow_hints_delivered_total").await? > 0.0)
+        Ok(count_deliveries().await? > initial_count && !disk.find_files("shard").is_empty())
     })
     .await
 }
