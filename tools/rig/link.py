@@ -23,6 +23,8 @@ class Link:
         self.bytes_per_s, self.delay_s = rate, rtt_s / 2
         # When the link has transmitted what it has accepted, by whether that goes to the target.
         self.idle_times = {True: 0.0, False: 0.0}
+        # The event loop keeps only weak references to tasks.
+        self.tasks: set[asyncio.Task[None]] = set()
         self.delivered_bytes = multiprocessing.RawValue("Q", 0)
 
     def start_process(self, stack: contextlib.ExitStack) -> None:
@@ -41,6 +43,9 @@ class Link:
     async def serve_connection(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        if task := asyncio.current_task():
+            self.tasks.add(task)
+            task.add_done_callback(self.tasks.discard)
         with contextlib.closing(writer), contextlib.suppress(OSError):
             await asyncio.sleep(2 * self.delay_s)
             target = await asyncio.open_connection("127.0.0.1", next(self.target_ports))
