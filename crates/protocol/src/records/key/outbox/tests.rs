@@ -113,6 +113,8 @@ fn key_is_not_empty_until_its_last_event_is_acknowledged() {
     put_object(record, policy);
     delete_version(record, &DeleteRequest::default(), policy).unwrap();
     assert_eq!(list_event_kinds(record), [EventKind::Put, EventKind::Delete]);
+    let queue = record.find_copy_queue(&create_destination()).unwrap().clone();
+    record.advance_copy_queue(&create_destination(), &queue, (1, Timestamp(0)));
     for event in record.get_pending_events(WEBHOOK).to_vec() {
         assert!(!record.is_empty());
         record.acknowledge_events(WEBHOOK, event.sequencer);
