@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
-use barrow_protocol::messages::{
-    ClaimShard, Propose, ReadRevocations, SurveyNode, WriteHint, WriteShard,
-};
+use barrow_protocol::messages::{ClaimShard, Propose, ReadRevocations, SurveyNode, WriteShard};
 use barrow_protocol::reports::{Health, MoveStatus};
 use barrow_types::{MemberSet, NodeId, SET_SIZE};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{ONE_SET, delay_method, drop_calls, run_test};
+use super::{ONE_SET, delay_method, drop_calls, drop_hints, run_test};
 use crate::checks::convergence::check_convergence;
 use crate::checks::survivors::check_eight_survivors;
 use crate::lost_sets::operator::create_reset_request;
@@ -106,11 +104,12 @@ fn rack_that_is_cut_off_and_returns_uses_no_spare() -> Result<()> {
 
 #[test]
 fn repair_that_has_failed_during_a_partition_is_not_reported_after_it() -> Result<()> {
-    run_test(11, ONE_SET, async |workload| {
+    run_test(12, ONE_SET, async |workload| {
         let (world, set) = (workload.world, &workload.world.sets[0]);
         wait_until_healthy(workload).await?;
+        drop_hints(world);
         let rule = drop_calls(world, |_, call| {
-            [WriteShard::METHOD, WriteHint::METHOD, ClaimShard::METHOD].contains(&call.method)
+            [WriteShard::METHOD, ClaimShard::METHOD].contains(&call.method)
                 && call.address.is_some_and(|address| address.member == 11)
         });
         upload_master(workload, &workload.keys[0]).await?;
