@@ -26,7 +26,6 @@ use tokio::time::{Instant, timeout};
 
 use super::commit::CommitRequester;
 use super::directory::Directory;
-use crate::format::LABEL_FILE;
 use crate::io::{Group, MAX_GROUP_BYTES};
 use crate::{Disk, DiskError, DiskResult, File, IoClass, OpenMode};
 
@@ -270,9 +269,10 @@ async fn receive_commit_requests(
 /// Like [`sync_files`] for files that need only a flush. It does not write the journal.
 async fn flush_files(disk: &Disk, files: Vec<Box<dyn File>>) -> DiskResult<()> {
     mark_rare_branch!("a flush replaces the fsyncs of a group");
-    disk.run_job(IoClass::Metadata, move |_, file_system| {
-        // The fsync of a file without changes only flushes the drive's cache.
-        file_system.open_file(LABEL_FILE, OpenMode::Read)?.sync_data()?;
+    disk.run_job(IoClass::Metadata, move |disk, file_system| {
+        // The fsync of a file without changes only flushes the drive's cache. Every writable opening has
+        // its token, whereas a blank disk and the target of a drain have no label.
+        file_system.open_file(disk.get_token()?, OpenMode::Read)?.sync_data()?;
         Ok(files.iter().try_for_each(|file| file.confirm_flush())?)
     })
     .await

@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use super::*;
 use crate::disk::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
 use crate::io::{Request, Transfer};
-use crate::tests::fixture::{Fixture, UPLOAD, encode_part, wait_until};
-use crate::{DiskIo, Faults};
+use crate::tests::fixture::{Fixture, UPLOAD, encode_part, open_disk, wait_until};
+use crate::{DiskIo, Faults, Volume};
 
 /// A part of this size has shards that are fsynced in groups.
 const PART_SIZE: u64 = 1 << 20;
@@ -161,6 +161,14 @@ async fn flush_replaces_the_fsyncs_of_a_measured_hard_disk_only_if_all_files_all
     assert_eq!(sync_group(disk, &[intact()]).await, (false, false));
     fixture.set_faults(Faults { error_rate: Some(0.0), ..Faults::default() });
     assert_eq!(sync_group(disk, &[intact(), None]).await, (true, true));
+}
+
+#[tokio::test]
+async fn flush_needs_no_label() {
+    let root = tempfile::TempDir::new().unwrap();
+    let disk = &open_disk(&DiskIo::new(Volume::from_directory(root.path()))).await;
+    measure_hard_disk(disk, |io| !io.needs_measurement()).await;
+    assert_eq!(sync_group(disk, &[Some(Ok(()))]).await, (true, false));
 }
 
 #[tokio::test]
