@@ -7,8 +7,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::MoveRecord;
 use barrow_protocol::reports::{NodeStatus, SpareState};
 use barrow_set_client::Retry;
-use barrow_types::{DiskId, MoveCause, NodeId};
+use barrow_types::{DiskId, MoveCause, MoveEpoch, NodeId};
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use super::planner::Plan;
 use super::set_planner::SetObstacle;
@@ -26,11 +27,17 @@ pub enum MoveError {
     #[error("nothing was drained, because {}", reasons.join("; "))]
     Refused { reasons: Vec<String> },
     #[error("nothing was removed, because {}", reasons.join("; "))]
-    RemovalRefused { reasons: Vec<String> },
+    RemovalRefused { reasons: Vec<String>, is_refilling: bool },
     #[error("no set can be formed, because {0}")]
     NoSet(SetObstacle),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl MoveError {
+    fn may_be_transient(&self) -> bool {
+        matches!(self, Self::RemovalRefused { is_refilling: true, .. })
+    }
 }
 
 /// The disks and the whole nodes of one command.
@@ -62,7 +69,15 @@ impl Administration {
 
     /// Removes all of `nodes` from the cluster for good, or none. The call can be repeated.
     pub async fn remove_nodes(&self, nodes: &[NodeId]) -> Result<(), MoveError> {
-        self.commit_command(|survey, statuses| plan_removal(survey, statuses, nodes)).await
+        // Under load, every disk lacks a new object now and then, which no removed node has.
+        let refilled = Mutex::new(BTreeSet::new());
+        let create_plan = |survey: &Survey, statuses: &[NodeStatus]| {
+            let mut refilled = refilled.lock();
+            let members = survey.list_members().filter(|member| member.is_refilled());
+            refilled.extend(members.map(|member| member.role.epoch));
+            plan_removal(survey, statuses, nodes, &refilled)
+        };
+        self.commit_command(create_plan).await
     }
 
     /// Commits the result of `create_plan`, which gets a survey and the statuses of its nodes.
@@ -76,7 +91,7 @@ impl Administration {
             let (survey, statuses) = self.take_survey().await?;
             // The spares of a node that has just joined or started are about to be ready.
             let plan = match create_plan(&survey, &statuses) {
-                Err(refusal) if survey.has_unexamined_spare() => {
+                Err(refusal) if survey.has_unexamined_spare() || refusal.may_be_transient() => {
                     let pause = retry.wait_for_delay(RECHECK_INTERVAL, StoreError::Contended).await;
                     pause.map_err(|_| refusal)?;
                     continue;
@@ -179,23 +194,26 @@ fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord
     if reasons.is_empty() { Ok(plan.record) } else { Err(MoveError::Refused { reasons }) }
 }
 
+/// `finished_moves` are those whose targets an earlier survey has found to lack nothing.
 fn plan_removal(
     survey: &Survey,
     statuses: &[NodeStatus],
     nodes: &[NodeId],
+    finished_moves: &BTreeSet<MoveEpoch>,
 ) -> Result<MoveRecord, MoveError> {
     let Survey { map, record, .. } = survey;
+    let has_refilling_successor = |&node: &NodeId| {
+        let departures = record.membership.list_departures().filter(|it| it.source.node == node);
+        let mut targets = departures.map(|entry| &survey.sets[entry.set.0 as usize][entry.member]);
+        targets.any(|target| target.is_refilling() && !finished_moves.contains(&target.role.epoch))
+    };
     let find_obstacle = |&node: &NodeId| {
-        let mut departures =
-            record.membership.list_departures().filter(|entry| entry.source.node == node);
         let members = survey.list_members().map(|member| member.disk);
         let reason = if members.chain(survey.list_joining_disks()).any(|disk| disk.node == node) {
             "still has members; drain it first"
         } else if record.drains.values().any(|drain| drain.target.node == node) {
             "is the target of a drain; drain it first"
-        } else if departures
-            .any(|entry| survey.sets[entry.set.0 as usize][entry.member].is_refilling())
-        {
+        } else if has_refilling_successor(&node) {
             "may have shards that their new disks still lack; wait for `barrow admin drain --wait`"
         } else if statuses[node.0 as usize].error.is_none() {
             "still runs; stop it first"
@@ -207,7 +225,8 @@ fn plan_removal(
     let remaining = nodes.iter().filter(|node| !record.removed_nodes.contains(node));
     let reasons = Vec::from_iter(remaining.filter_map(find_obstacle));
     if !reasons.is_empty() {
-        return Err(MoveError::RemovalRefused { reasons });
+        let is_refilling = nodes.iter().any(has_refilling_successor);
+        return Err(MoveError::RemovalRefused { reasons, is_refilling });
     }
     let mut plan = record.clone();
     plan.drained_nodes.extend(nodes);
