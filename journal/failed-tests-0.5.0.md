@@ -18,3 +18,4 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `new_keys_leave_a_full_home` | It failed 2 of 6 runs on an empty tmpfs, and none on one that was 14% full. PutObject leaves a set that has 5% less free space than another, so the home never filled. The last key then stayed whenever the other set had a late disk | Its cluster has `placement.sample_count = 1`, so the home does fill. Three other set-ups that need a key on its home first store it inline, which pins it. The assertions are unchanged |
 | `test_set_whose_disks_are_opening_is_not_reported_as_lost`, a third time | `admin status --json` ran before any node listened. The test expected no output then, but the command prints a report without nodes | It skips that report |
 | `stopping_gateway_delivers_its_hints_first` | The gateway stopped 15 ms after the disk's errors had ended, while that disk was still out of service. The set-up had waited for any delivered hint, and one had presumably gone to a late disk during the upload | The set-up waits for a delivery to that disk. The assertion is unchanged |
+| `admin_commands_report_each_level_of_health_over_tls` | It failed in 5 of 5 runs after the health check began to count the replies of the last 250 ms instead of probing. It expected the refusal at once after a kill | It waits for the same refusal. `peer_that_starts_during_a_probe_counts_as_reachable` waits for those 250 ms, or it could pass without a probe |

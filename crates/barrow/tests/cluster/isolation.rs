@@ -118,6 +118,8 @@ async fn peer_that_starts_during_a_probe_counts_as_reachable() -> Result<()> {
     // Node 0 reaches 5 of 12 nodes, and the paused node keeps its probe running.
     cluster.pause_node(1);
     cluster.kill_nodes(2..8).await?;
+    // Until their last replies are this old, the health check sends no probe.
+    tokio::time::sleep(Duration::from_millis(250)).await;
     let count_failed_probes = async || {
         anyhow::Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_failed_node_probes_total"))
     };
