@@ -26,7 +26,7 @@ pub struct SetLoad {
     pub uploads: UploadCounts,
     /// The member that orders simultaneous reservations. Gateways use the first live one, so they agree.
     pub counting_member: MemberIndex,
-    /// `None` if the set has written only a few parts since its nodes started.
+    /// `None` if the set has written parts for only a few seconds since its nodes started.
     pub bytes_per_second: Option<u64>,
     /// How many times slower than its fastest disk an idle set has turned out to be, if it is much slower.
     pub probed_slowdown: Option<u64>,

@@ -16,8 +16,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 const START_DURATION: Duration = Duration::from_secs(2);
 /// A set that was avoided as slow gets one upload again after this long, which measures it anew.
 const RATE_LIFETIME: Duration = Duration::from_mins(2);
-/// The weight of the newest part in the moving average of the time per byte.
-const RATE_WEIGHT: f64 = 1.0 / 16.0;
+/// The average of the time per byte covers about this much writing. Each part has the weight of the time
+/// since the previous one, because the estimates of parts that end in a burst are far too fast.
+const AVERAGE_TIME: Duration = Duration::from_secs(8);
+/// A longer pause between two parts may be idle time.
+const MAX_PART_WEIGHT: Duration = Duration::from_secs(1);
+/// A shorter average would send too many or too few of the clients that start together to the set.
+const MIN_MEASURED_TIME: Duration = Duration::from_secs(4);
 /// A disk's estimates for its first parts can be several times too fast, and are ignored.
 const IGNORED_PART_COUNT: u32 = 8;
 
@@ -32,7 +37,9 @@ struct ActiveUpload {
 pub struct ActiveUploads {
     uploads: BTreeMap<RegisterId, ActiveUpload>,
     /// Seconds per byte, and when they were last measured.
-    pub write_cost: Option<(f64, Instant)>,
+    write_cost: Option<(f64, Instant)>,
+    /// The sum of the weights in `write_cost`, up to [`AVERAGE_TIME`].
+    measured_time: Duration,
     ignored_count: u32,
 }
 
@@ -63,8 +70,20 @@ impl ActiveUploads {
             self.ignored_count += 1;
             return;
         }
-        let previous = self.write_cost.map_or(cost, |(previous, _)| previous);
-        self.write_cost = Some((previous + (cost - previous) * RATE_WEIGHT, Instant::now()));
+        let now = Instant::now();
+        let (previous, measured_at) = *self.write_cost.get_or_insert((cost, now));
+        let weight = (now - measured_at).min(MAX_PART_WEIGHT);
+        if !weight.is_zero() {
+            self.measured_time = (self.measured_time + weight).min(AVERAGE_TIME);
+            let share = weight.div_duration_f64(self.measured_time);
+            self.write_cost = Some((previous + (cost - previous) * share, now));
+        }
+    }
+
+    /// Returns the bytes per second, once the disk has written parts for long enough.
+    pub fn get_write_rate(&self) -> Option<u64> {
+        let (cost, _) = self.write_cost.filter(|_| self.measured_time >= MIN_MEASURED_TIME)?;
+        Some(cost.recip() as u64)
     }
 
     pub fn record_upload_end(&mut self, register: RegisterId) {
@@ -109,15 +128,21 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn first_costs_are_ignored_and_an_outlier_after_an_idle_time_is_damped() {
+    async fn rate_needs_seconds_of_writing_and_ignores_bursts_and_idle_time() {
         let mut active = ActiveUploads::default();
-        (0..IGNORED_PART_COUNT).for_each(|_| active.record_write_cost(0.0));
-        assert_eq!(active.write_cost, None);
-        active.record_write_cost(16.0);
+        (0..2 * IGNORED_PART_COUNT).for_each(|_| active.record_write_cost(1.0 / 4096.0));
+        for _ in 0..MIN_MEASURED_TIME.as_secs() {
+            assert_eq!(active.get_write_rate(), None);
+            tokio::time::advance(MAX_PART_WEIGHT).await;
+            active.record_write_cost(1.0 / 1024.0);
+        }
+        (0..100).for_each(|_| active.record_write_cost(1.0 / 4096.0));
+        assert_eq!(active.get_write_rate(), Some(1024));
+
         tokio::time::advance(RATE_LIFETIME).await;
         assert!(!active.is_rate_recent());
         active.record_write_cost(0.0);
-        assert_eq!(active.write_cost, Some((15.0, Instant::now())));
+        assert_eq!(active.get_write_rate(), Some(1280));
     }
 
     #[tokio::test(start_paused = true)]

@@ -31,7 +31,7 @@ impl DiskHandler<ReadUploadLoad> for Replica {
     async fn handle_call(self: &Arc<Self>, _: ReadUploadLoad) -> DiskResult<UploadLoad> {
         let receiving = self.list_receiving_keys();
         let mut active = self.active_uploads.lock();
-        let write_rate = active.write_cost.map(|(cost, _)| cost.recip() as u64);
+        let write_rate = active.get_write_rate();
         let is_rate_recent = active.is_rate_recent();
         Ok(UploadLoad { uploads: active.count_uploads(receiving), write_rate, is_rate_recent })
     }

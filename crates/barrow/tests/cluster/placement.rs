@@ -276,8 +276,9 @@ async fn simultaneous_uploads_spread_evenly_whatever_their_homes() -> Result<()>
         let status = site.cluster.get_status().await?;
         Ok((0..4).all(|set| {
             let load = &status["sets"][set as usize]["load"];
-            load["active_uploads"] == u32::from(set == site.get_owner(&upload))
-                && load["bytes_per_second"].is_u64()
+            let is_owner = set == site.get_owner(&upload);
+            load["active_uploads"] == u32::from(is_owner)
+                && (!is_owner || load["bytes_per_second"].is_u64())
         }))
     })
     .await?;
