@@ -19,6 +19,8 @@ use crate::error::CallError;
 /// The hints of an upload are discarded this long after its last one. A member that is absent for
 /// longer is likely to be replaced, and then needs all of its shards rebuilt anyway.
 const MAX_HINT_AGE: Duration = Duration::from_mins(30);
+/// A slow disk that takes no hints may stay so for days, and every gateway has some for it.
+const SLOW_DISK_OFFER_INTERVAL: Duration = Duration::from_secs(1);
 /// A delivery may take this long, and twice the write delay of its disk.
 const DELIVERY_TOLERANCE: Duration = Duration::from_secs(3);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -85,11 +87,14 @@ impl SetClient {
             // A delivery reads the upload's register, which needs a write quorum.
             let is_reachable = !health.failed.contains(member) && self.check_known_quorum().is_ok();
             store.review_queue(recipient, is_reachable && health.is_healthy(member), max_age);
-            let mut is_withdrawn = true;
+            let (mut is_withdrawn, mut interval) = (true, HINT_OFFER_INTERVAL);
             if is_reachable {
                 let offer = store.build_offer(recipient, self.get_local_node());
                 is_withdrawn = offer.uploads.is_empty();
                 match self.call_member(member, &offer).await {
+                    Ok(grant) if grant.value.uploads.is_empty() && grant.report.is_slow => {
+                        interval = SLOW_DISK_OFFER_INTERVAL
+                    }
                     Ok(grant) => self
                         .spawn_deliveries(store.start_deliveries(recipient, &grant.value), member),
                     // A full disk refuses hints, for example. Draining does not wait for it.
@@ -101,8 +106,7 @@ impl SetClient {
                 return;
             }
             // Without jitter, the same gateway would always be the first to find spare capacity.
-            sleep(HINT_OFFER_INTERVAL / 2 + self.environment.generate_jitter(HINT_OFFER_INTERVAL))
-                .await;
+            sleep(interval / 2 + self.environment.generate_jitter(interval)).await;
         }
     }
 
