@@ -61,6 +61,41 @@ Single runs with windows of 180 to 240 s and parts of 512 KiB. The budget is 512
 | With deferral | 81%; 4, 13, 20 | 77%; 11, 26, 0 |
 | A wait of 4 s instead of 6 | 82%; 7, 12, 18 | 75%; 19, 15, 0 |
 | Twice the wait for the tenth holder. Dropped | 81%; 3, 11, 22 | 75%; 10, 25, 0 |
+| **The final build**: also a slow disk's rate outlasts its cancelled shards, and Complete waits longer for queued shards | 83%; 1, 17, 17 | 78%; 13, 22, 0 |
+| That, with Complete also asking slow disks for their prediction. Dropped | | 71%; 9, 12, 0, against 73%; 10, 13, 0 in the same shorter window |
+
+Deferral buys 7 points of goodput, and costs holders: without it, the set pauses until more disks have caught up. We chose goodput, which comes first in the target.
+At the dense site the steady state went from 87 to 92%, and the masters with 9 holders from 8 to 0.7%. That build also has the changes of admission and of the I/O window.
+
+Two sets of runs were invalid, because the nodes lacked CPU time: even disks without a fault wrote at half their rate. Check those rates before trusting a figure.
+
+### Why some masters still have 9 holders
+
+We logged the 20 masters with 9 holders in two runs beside a dead disk. 15 lacked the two disks between which the fault had just moved. The new one could not store its manifest,
+and the old one was still slow or incomplete. A recovered disk needs about 4 s to show its rate, because it gets only a second of hints at the old rate. With a Complete of 6 s, that window is 40% of
+each period. Repair then awaits the hints of such an object, so its tenth holder comes before any other backlog. How long that takes was not measured.
+
+## Smaller causes
+
+| Case | Cause | Change | Result |
+|---|---|---|---|
+| Every stop at saturation took the whole drain timeout | A disk granted a stopping gateway's hints only after the earlier hints of all other gateways | They pass the others | By reading and a unit test. Not run at the dense site again |
+| A disk under repair was skipped, and so needed more repair | Its rate counted only the clients' shards | Rebuilt shards count too | Two disks return after 60 s with 40 shards of hints for each gateway: no exclusion, and 14 of the next 23 masters have 12 holders. The set runs at 67% meanwhile |
+| A fault that returned within a minute raised the share of hints to a half | It was one long outage, and only an outage's start reset the share | Every change from healthy to unhealthy resets it | Not measured apart |
+| An upload starved beside 2 dead and 2 slow disks | By reading: optional shards of other uploads filled the slowest disk up to the delay at which required ones wait | Slow disks that a quorum needs get no optional shards | Only a unit test |
+| A PutObject got "8 usable disks" when a node restarted | With 3 members skipped, a holder failed between its shard and its manifest | The other 8 rebuild a shard, as in Complete | The simulation reproduces that message without the change |
+| Offers were 10 of 99 calls for each part at the dense site | Every gateway offered to every slow disk 5 times a second | Once a second while it takes none | Not measured |
+
+## What stands in the way
+
+- **The sweep** has a median of 91% over 12 seeds, and only one is below 80%. The four lowest each have at least two faults that move or flap.
+  Its roofline allows no time for delivering hints, which takes at least a twelfth of the set while a healthy disk has any. So 94% would need hints to wait until the load ends.
+- **Seed 5095** is unchanged at 50%, with Completes of 58 s, and one of 261 masters failed after a timeout. Its cause is as [before](lagging-disks.md#why-masters-failed-in-seed-5095): the disk with high latency
+  needs over a minute to return, and the set then has 8 or 9 disks.
+- **`degraded-peak`**: not diagnosed. One run before these changes had 94%, and three during them 85, 87 and 92%, all on 8 cores of a busy machine. The reads had 112 to 121%, so their
+  regression did not show. The runs that were slower also had the longer Completes, of 3.7 and 4.9 s against 2 s. A run lasts 32 s, so one such Complete at its end would explain the loss.
+- **The number of rules** is 13, against the aim of 8. Deferral is new. We deleted only parts of rules: Complete's eighth of the parts, and the exception for offers to slow disks.
+- **Not run again:** 10,000 parts, and the absences of 10 minutes.
 
 ## Changed tests
 

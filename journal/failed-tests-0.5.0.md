@@ -10,7 +10,7 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `test_set_whose_disks_are_opening_is_not_reported_as_lost` | The reports of a set and of its disks are taken at different times. Status had a set that did not answer yet beside disks that already worked, and pointed to "Lost set" | Product: with 8 working disks, the advice is to check the network |
 | The same, again | That fix covered only one case. Recorded reports, from 2 of 6 runs, showed 12 disks that were catching up, most with the error of an earlier try for which peers had been missing | Product: those disks count towards the 8 too |
 | Both tests of `salvage_histories` | They assume that all their keys are on the set that they destroy. PutObject now avoids a degraded set, so a key that was written while 3 of its disks were down went to the other set, and rightly survived. This is by reading | Their cluster has `placement.sample_count = 1`. The seeds, operations and checks are unchanged |
-| `renewal_fails_no_request_and_reaches_clients_and_peers` | **Not confirmed.** One PutObject with a single attempt got "8 usable disks" at a load average of 240, and 18 runs on two busy cores passed. By reading, a gateway skips the disks of a node that answers late, and without a backlog it retains no shards. If another node then restarts in mid-body, that attempt has 8 streams | None. A stock client repeats the request |
+| `renewal_fails_no_request_and_reaches_clients_and_peers` | **Not confirmed.** One PutObject with a single attempt got "8 usable disks" at a load average of 240, and 18 runs on two busy cores passed. By reading, a gateway skips the disks of a node that answers late, and without a backlog it retains no shards. If another node then restarts in mid-body, that attempt has 8 streams | Product: a PutObject [replaces a holder](deferred-shards.md#smaller-causes) that fails before its manifest. The skipped shards were retained, so that window is the likelier cause |
 | `retry_is_stored_although_every_disk_fails_in_turn_during_its_body` | The change that let a retry with 10 healthy disks displace hints also stopped retaining the shards of all other retries | Product: every retry retains them again. The test is unchanged |
 | `small_disk_that_is_full_gives_its_member_to_a_larger_spare` | A defect, in 8 of 28 runs: once the write probe of the full disk had failed, the disk reported an error, and automatic drains start only from disks without one. The test passed if the drain began first | Product: a disk that lacks only space can be drained. The test is unchanged |
 | `slow_copy_and_completion_publish_nothing_after_the_revocation` | In one full run, `revoke-key` refused with "8 usable disks". A disk had ended its catch-up after the copy began, and the next write of every register log was padded to 32 KiB and waited 10 s behind the copy's reads | Product: [the log is padded only when it grows, and the window is a time](io-window.md). The test is unchanged |
