@@ -22,7 +22,7 @@ USER_TIME, SYSTEM_TIME, THREAD_COUNT, RESIDENT_PAGES = 11, 12, 17, 21
 IDLE_TIME, IO_WAIT_TIME, STEAL_TIME = 3, 4, 7
 RECEIVED_BYTES, SENT_BYTES = 0, 8
 # The labels that a sample keeps. It sums over the others, such as `disk` and `set`.
-KEPT_LABEL = re.compile(r'\b(?:holders|operation|reason|cause|status)="([^"]*)"')
+KEPT_LABEL = re.compile(r'\b(?:holders|operation|method|reason|cause|status)="([^"]*)"')
 
 Sample = dict[str, float]
 
