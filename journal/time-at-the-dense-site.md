@@ -179,3 +179,46 @@ created a hint, and 37% of those were evicted. 14, 40, 35 and 12% of the masters
 then needs more repair.
 
 Status was wrong twice. After the rack's return it said that repair could not finish, and during the cut it showed open uploads with no holder, which later completed.
+
+## With deferred shards, reservations on every member and fewer calls
+
+The build is d55b2574, on new machines of the same sizes, and the clients' links are unequal. All masters of both runs were verified.
+
+**The common start took 191 s. The limit is 107 s**, or 145 s for the set that got the most bytes. Sets got 10 to 13 masters, so the regression in placement is gone.
+
+| Second in which had finished | Half | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Clients: Create | 3 | 4 | 5 | 1 s |
+| Clients: all parts | 94 | 130 | 188 | 58 s |
+| Clients: Complete | 95 | 131 | 191 | 60 s |
+| Sets | 124 | 146 | 191 | 45 s |
+
+| Request, with retries | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create | 2.7 s | 4.5 s | 4.8 s |
+| Part | 15 s | 32 s | 60 s |
+| Complete | 0.9 s | 12 s | 17 s |
+| Range read of 1 MiB | 0.5 s | 2.5 s | 7 s |
+
+| Up to second 131, mean of the 35 nodes | Measured |
+|---|---|
+| Computing | 1.7 of 6 cores, or 46 ms and 87 calls for each part. The hosts were idle for 41% of the time, and the worst for 26% |
+| Sending | 62 MB/s sent and 99 MB/s received |
+| On disk | A set with 5 to 12 masters ran at 89 to 91% of its roofline. 13% of the disks had nothing queued |
+| A part waits for its set or a permit | 11.6 of its 15.2 s. 138 of 154 permits were in use |
+| A part holds its permit | 3.6 s, mostly in the disks' queues, which held 2.4 s of writes |
+
+**Why the last were last: more work, and then a fault.** The last 18 sets had 127 s of work against 106 s, with the same number of masters, and ran at 80% of their roofline against 88%.
+
+| The steady state | Before | Now | Target |
+|---|---|---|---|
+| Goodput | 87% | 91.8% | 95% |
+| Masters with 12, 11, 10 and 9 holders | 41, 39, 11 and 8% | 48.5, 40.3, 10.5 and 0.7% | |
+| Complete: typical; slowest 1% | | 1.2 s; 10 s | |
+| p99 time per GB over the median | | 1.62 | 1.3 |
+| Calls for each part; new connections of a node each second | 179 | 99; 1.4 | 60; 1 |
+
+A third of the sets have a disk on the lost machine, so they cannot have 12 holders. The target of 95% is for lasting faults alone, and this run has moving ones too.
+
+0.2 to 0.3% of the attempts got `RequestTimeout`, as in the earlier runs. We first blamed the slow links. But 504 of 507 were from the fast clients, nearly all in the first 35 s, when
+32,000 bodies enter the sockets at once. We suspect that the tunnels or the kernel drop packets then, and have not confirmed it. Every retry succeeded.
