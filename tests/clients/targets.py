@@ -81,6 +81,7 @@ class Link(ThreadingTCPServer):
         self.target_port = urlsplit(endpoint).port
         self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
         self.sent_bytes = 0
+        self.head_request_count = 0
         self.byte_limit = float("inf")
         self.delay_patterns: dict[bytes, bool] = {}
         """The link breaks the connection of the next request that starts with each pattern, and keeps
@@ -110,6 +111,7 @@ class LinkConnection(BaseRequestHandler):
                 if self.delay_request(data):
                     break
                 link.sent_bytes += len(data)
+                link.head_request_count += data.startswith(b"HEAD /")
                 target.sendall(data)
             target.shutdown(socket.SHUT_RDWR)
 

@@ -333,7 +333,10 @@ def test_outage_keeps_every_version_and_marker_in_order(sites):
         )
         wait_until(lambda: sites.first.read_status()["delivery_backlogs"][0]["age_seconds"] > 5)
         assert read_versions(s3, bucket) == expected
+        initial_count = sites.link.head_request_count
     sites.wait_until_copied()
+    # Reading all earlier copies for each version would take 400 more.
+    assert sites.link.head_request_count - initial_count < 250
     assert read_versions(sites.target, bucket) == expected
     assert len(sites.target.list_object_versions(Bucket=bucket)["DeleteMarkers"]) == 4
     wait_until(lambda: len(s3.list_object_versions(Bucket=bucket)["Versions"]) == 1)

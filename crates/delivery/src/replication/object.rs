@@ -101,11 +101,13 @@ impl QueueRun<'_> {
                 describe_copy(version, object, self.delivery.gateway.environment.get_timestamp());
             if object.etag.part_count.is_some() {
                 has_sent = self.send_multipart(finder, version, &copy).await?;
+                if !has_sent {
+                    finder.forget_listing();
+                }
             } else {
                 self.send_whole(finder, &copy, current.as_ref()).await?;
                 has_sent = true;
             }
-            finder.forget_listing();
         }
     }
 
@@ -126,6 +128,10 @@ impl QueueRun<'_> {
         }
         if reason == CopyReason::Reordering && version.replaced.is_none() && !has_sent {
             return Ok(Lookup::Missing { current });
+        }
+        // A new copy is normally current, so a backlog keeps one listing for all of its versions.
+        if has_sent {
+            finder.forget_listing();
         }
         let mut copy = finder.find_recorded(version, self.destination).await?;
         if copy.is_none() && (has_sent || self.is_resumed || reason != CopyReason::Publication) {
