@@ -12,20 +12,15 @@ compliance retention could never be deleted, so a crash must neither lose nor re
 |---|---|---|
 | The state of a copy | In each version: the remote's id, and the number of the pending request. The key's record has only a summary | One cursor for each key cannot express tag filters, later changes of a lock, or which remote version is the copy |
 | Recognizing a copy | The metadata `barrow-source-version`, looked up before every send | The ETag: two versions may have equal content |
-| A write whose response is lost | It is conditional on the remote's current ETag, and the next attempt waits 10 s | See below |
+| A write whose response is lost | It expires, and the next attempt waits for that | [The options](late-writes-at-a-remote.md) |
 | Existing objects | Each set's coordinator scans its own index. A key's record remembers a digest of the rules that it was scanned for | A stored scan position misses versions that a paused gateway publishes with the previous rules |
 | An older version is copied after the current one | The current one is copied again | S3 cannot insert a version, and a remote whose current object is wrong is worse than a second copy |
 | Two sites that replicate to each other | A replica is skipped if the remote has its original. Markers and changes of attributes travel one hop | Echoing a change of tags can overwrite a newer one |
 | Who may write a replica | Only a request with `x-barrow-replication` | Otherwise a client that copies an object with its metadata creates a false replica |
 | A copy that keeps failing | It stays `PENDING`, with its error in status | `FAILED` needs an operator to queue it again |
-| Priority | Reads use repair's class: all that clients leave, and 12% of a saturated disk | A class of its own changes the disk messages, which 0.4.0 must decode during an upgrade |
+| Priority | A lane of their own: all that clients leave, and up to 10% of a saturated disk | In repair's lane, each rebuild queued behind dozens of parts. A new class in `read.shard` would change a released format, so the lane has its own method |
 | The format of exported settings | The XML documents of the S3 API, sent through that API | The stored structure would tie the file to a release, and bypass the validation |
 | Refill of a lost version | The salvage code finds the manifest, and each part is encoded again under its own upload id | An upload as a new version changes the id, and cannot replace a locked one |
-
-**The settling delay.** The first design waited only if the new version had the ETag of the remote's current object. That misses this sequence: a worker's
-conditional PUT is delayed, another worker sends the version and then a delete marker, and `If-None-Match: *` holds again. Now a worker confirms its claim before the last
-byte of a body, and every successor of an attempt whose write may be in flight waits 10 s. Only a remote that applies a complete request later than that can still
-create a duplicate.
 
 ## Tests
 
@@ -36,7 +31,8 @@ create a duplicate.
 | Simulation | A webhook and a remote whose requests fail, are delayed and take effect after their sender has died. After each round, the events must replay to the key's versions, and each copy must be unique, in order and equal |
 | Audit, phase "delivery" | 12 real nodes that are paused, cut off and killed under load, while both targets fail |
 
-The four mutations of replication in `tools/mutations/mutations.toml` have not been measured. The simulation has passed 160 seeds, of which 80 had the present checks.
+The mutations of replication in `tools/mutations/mutations.toml` have not been measured. With a remote that ignores the expiry, only 1 of 160 random seeds failed, so
+`scheduled/late_copies.rs` has two written schedules. Both fail without their fixes, and pass with 30 seed offsets.
 
 ## The finds of an independent test
 
@@ -47,7 +43,7 @@ The four mutations of replication in `tools/mutations/mutations.toml` have not b
 | 1. Two-way replication loops | A replica is copied again only above a new copy of a version that was queued late, which failback needs. Simultaneous writes of one key can now leave different current versions. Converging them would take a duplicate, which under retention is permanent |
 | 2. An equal rule skips dropped versions | A cancelled copy, or a change of tags under other rules, ends the key's scan. Every change of the bucket restarts the coordinators' scans |
 | 3. Markers of lifecycle rules are copied | Such a marker has a flag in the nonce of its id, which needs no new field in a bucket without rules. Those of earlier releases lack it. A scan's marker also hides only a copy of its own key's versions |
-| 4. A paused gateway duplicates a version on MinIO | The settling delay covers a request that is up to 10 s late. The test holds one until its successor has finished, which stays a [known issue](../docs/known-issues.md). A signature that expires in 10 s would need both sites' clocks to agree that closely |
+| 4. A paused gateway duplicates a version on MinIO | The settling delay covers a request that is up to 10 s late. A later one [has expired](late-writes-at-a-remote.md) |
 | 5. A restore leaves the wrong upload current at the remote | The deletion of the current version queues the previous one, which is copied again |
 | 6. A header that is not ASCII | Headers are sent as bytes |
 | 7. `GOVERNANCE` to `COMPLIANCE` | The date follows first, and then the mode with a bypass. Without that right the version stays pending, with the cause in status. Giving the right by default would let a stolen key shorten the copies' retention |
@@ -60,49 +56,79 @@ Changed fault tests:
 |---|---|
 | Simulation, `check_duplicates` | It also accepts a second copy above the copy of a deleted version, or above a marker of a key with deletions, and checks the order of first copies. That is the fix of find 5. In return, the copy of the current version must now be current |
 
-## Measurements
+## A version that was never queued
 
-`tools/rig/replication.py`, debug build, 12 modelled disks at a quarter of their speed, a second Barrow on tmpfs behind a link of 80 ms with 4 MiB per connection and no
-slow start. Shares are of the ingest roofline, and the peak is 0.39. Only the rows marked * had cores of their own; elsewhere the CPUs had no idle time. Each row is one run.
+Seed 2000003023 repeats at 85066b04. A version was published at 65.3 s, the rule was deleted at 66.5 s, and an equal one was put at 67.8 s. With a print in the check, the key's
+record showed a complete scan for that rule, and the version no copy state. Only a cancellation removes that state, so this is find 2 above, a real loss that 565d173d has fixed.
 
-| Case | Reads | Ingest | Copy | Disks: transfer, seek and rotation, idle | Events: count, p50, max |
+Reading that code showed another way to the same loss. A scan passes a pending version, the copy is cancelled, a second scan begins, the first one finishes, and the second crashes.
+The first then marked the second as complete. Each scan now has a number. No seed has shown this.
+
+## Where the time goes
+
+`tools/rig/replication.py`, optimized debug builds, 12 modelled disks, and a second Barrow on tmpfs behind a link of 80 ms with 4 MiB per connection and no slow start. The disks and
+the link are slowed alike, but the product's timers are not. Rates are converted to full speed. Shares are of the ingest roofline, and the peak is 0.39. **Each row is one run.**
+Rows marked * had cores of their own, and the others no idle CPU.
+
+| Beside the peak, with a backlog | Slowdown | Ingest | Copies | Seeks per shard | Disks: transfer, positioning, idle |
 |---|---|---|---|---|---|
-| Peak without rules, 4 clients of small uploads * | | 0.388 | | 39%, 60%, 1% | |
-| Peak with both features, the same clients * | Repair's class, growing windows | 0.405 | 0.095 | 45%, 54%, 1% | 20, 0.6 ms, 5 ms |
-| Peak | Clients' class, growing windows | 0.422 | 0.183 | 58%, 39%, 3% | |
-| Peak | Repair's class, 32 MiB windows | 0.397 | 0.197 | 57%, 36%, 7% | |
-| Peak, longer window | As built | 0.354 | 0.323 | 58%, 30%, 12% | |
-| Peak, 2 clients of small uploads | As built | 0.396 | 0.108 | 46%, 51%, 3% | 23, 0.3 ms, 15 ms |
-| Peak, 12 such clients | As built | 0.372 | 0.092 | | 89, 1 ms, 1,021 ms |
+| Before, masters of 8 to 16 parts * | 4 | 0.396 | 0.190 | 6.8 | 52%, 47%, 1% |
+| Whole shards and the limit per set, the same masters * | 4 | 0.388 | 0.337 | 3.4 | 62%, 37%, 1% |
+| The same with its own lane * | 2 | 0.391 | 0.373 | 2.8 | 64%, 33%, 3% |
+| Before, masters of 48 to 96 parts | 4 | 0.397 | 0.187 | 6.8 | 53%, 43%, 4% |
+| **Now** | 4 | 0.389 | 0.527 | 1.5 | 78%, 19%, 3% |
+| **Now** * | 2 | 0.391 | 0.546 | 1.7 | 77%, 21%, 3% |
+| A dead and a slow disk * | 2 | 0.384 | 0.471 | 1.5 | 76%, 19%, 4% |
+| The same | 4 | 0.376 | 0.443 | 1.6 | 76%, 21%, 2% |
+| 5 transfers per node, as if each node had 12 disks | 4 | 0.390 | 0.539 | 1.5 | 78%, 19%, 3% |
 
-The two rows with about 0.19 include the time before the first masters had completed.
+| Other loads | Slowdown | Ingest | Copies | Disks: transfer, positioning, idle |
+|---|---|---|---|---|
+| Peak without rules | 4 | 0.391 | | 39%, 33%, 28% |
+| Peak and 3.6 small uploads a second * | 2 | 0.392 | 0.115 | 47%, 51%, 2% |
+| Peak and 11 small uploads a second | 2 | 0.391 | 0.085 | 46%, 47%, 8% |
+| Saturated without rules | 4 | 0.871 | | 89%, 11%, 1% |
+| Saturated | 4 | 0.854 | 0.069 | 89%, 10%, 1% |
 
-| One master | Rate | Share of the limit | Disks: transfer, seek and rotation, idle |
+At saturation the disks wrote 9% less with copies, although the acknowledged bytes of that window fell by only 2%.
+
+| One master | Slowdown | Whole copy | Its middle half |
 |---|---|---|---|
-| 4 GiB over 125 MB/s, clients' class | 118 MB/s | 94% | 21%, 16%, 64% |
-| The same, as built | 116 MB/s | 93% | 18%, 16%, 66% |
-| 6 GiB over an unlimited link, disks at an eighth of their speed | 162 MB/s | 54% | 56%, 33%, 11% |
+| 8 GiB over 125 MB/s | 1 | 121 MB/s, 97% | The link is full |
+| 20 GiB, unlimited link * | 4 | 1,588 MB/s | 1,921 MB/s: 80% of the media rate, and 91% of the 175 MB/s that a disk reads with [one seek per shard](read-pipelines.md#one-seek-for-each-shard) |
+
+In that middle half, a disk transfers for 83% of its time, positions for shards for 12% and for other work for 4.5%, and idles for 0.6%. The whole copy takes 2.3 s longer than at that rate,
+of which the last part needs 1.3 s on its one connection.
+
+- **The cause was the size of the reads.** Copies had a quarter of the clients' headroom for large windows, and so read 1 MiB at a time. They now read one whole window per part, outside that budget.
+- **Three limits replace the one on transfers.** All nodes together read 32 parts of a set, so that a saturated set cannot take every transfer. Memory counts until a part is sent, and a connection until
+  the remote answers. By calculation, memory that waited for a remote's hard disks would have limited a node to 480 MB/s, against the 625 of the peak. The rig's remote answers at once, so this is unmeasured.
+- **The 54% of the first measurement was partly the benchmark's.** It wrote the master to unthrottled disks, which the nodes then took for SSDs. The new code also got 48% that way.
+  Its short masters spent another 15% of the disks on commits.
 
 What stands in the way:
 
-- **Seeks, when the disks are the limit.** A shard of 8 MiB took 9 seeks. The likely cause is that 64 parts on 12 nodes exceed the quarter of the budget for large windows that copies may take,
-  and fall back to reads of 1 MiB. Try fewer parts in flight when the link is not the limit, each read as whole shards.
-- **Small uploads at peak.** Their commits fill the disks with seeks, and a copy then gets little more than repair's share: a quarter of the ingest. The backlog grows until the peak ends.
-  Copies also compete with repair for that share.
+- **One seek per shard.** 90% of the media rate would need reads in the order of the shards' positions, which the scheduler does not know. It matters only above 15 Gbit/s for one set.
+- **Small uploads beside the peak.** Each costs every disk about 85 ms, including the swaps of its event and copy. The peak and its copies leave room for about one a second per set, by calculation.
+  Beyond that clients come first, and the backlog grows until they slow down.
 
 ## The rows of issue 46
 
-| Row | State |
-|---|---|
-| Events, replication, status, metrics, alerts, dashboard | Built and tested |
-| Compare, export and import, failover, failback, refill | Built, and tested as printed. The simulation does not run them |
-| Event p99 under 1 s at peak | Not shown: the median is 1 ms or less, but one of 132 events took 1.02 s, and that is too few for a p99 |
-| Kills, power loss, a target that is down | Met in the simulation, the audit and the client tests. Outages lasted seconds to minutes, and not an hour |
-| The first site is destroyed under load | Met: the audit reads the bytes of each `COMPLETED` version, and the failover test compares ETag, checksum, tags and lock without load |
-| Every unlocked version is deleted | Met |
-| One master over 80 ms | Met for the link with 93%. Missed for the disks with 54% |
-| Ingest at peak, 95% of before | 91%, 96% and 102% of 0.388 in three runs; repeat it on idle CPUs. Not measured at saturation. The copies do not keep up with the peak |
-| No added call or fsync without rules | By construction, and a unit test pins the record's format. Calls were not counted |
-| A crash in the middle of a master | Met, for Barrow and MinIO |
-| MinIO | Met, apart from a request that is over 10 s late, and the keys and metadata that MinIO cannot store |
-| A wrong endpoint, key, certificate or bucket; `mc watch` | Met |
+| Row | Target | Measured |
+|---|---|---|
+| From Complete's answer to the event, at peak | p99 under 1 s | 19 ms of 488 events, at most 78 ms; 14 ms of 127 |
+| Nodes are killed or paused, singly and all at once | Nothing lost or duplicated | No difference in 3,583 versions and 10,238 events of four runs, two with MinIO. Power loss only in the simulation |
+| Both remotes and the webhook are down for an hour | The same, and no write fails or waits | HOUR |
+| The first site is destroyed under load, after a script has deleted every unlocked version | Every `COMPLETED` version is at the second | 395 of 395 at Barrow and 473 of 473 at MinIO, with bytes, ETag, checksum, tags and lock |
+| One master over 80 ms | 90% of the link or the disks | 97% of a link of 1 Gbit/s. **Missed for the disks:** 66% of their media rate for 20 GiB, and 80% in its middle, where one seek per shard allows 87% |
+| Ingest at the peak with both features | 95% | 99 to 100%, and 96 to 98% with a dead and a slow disk. Copies run at 135 to 140% and 113 to 120% of the peak |
+| A bucket without rules | No added call or fsync | 35.9 register commits per PutObject before and after another bucket got rules. 64 to 68 calls before and 66 after, with background calls |
+| A crash in the middle of a master | At most the parts in flight are sent again | 10 and 60 of 300, and none that the remote had stored |
+| MinIO | The same guarantees | Met, unless [MinIO itself delays a write](late-writes-at-a-remote.md#what-remains). It refuses keys with `.`, `..` or `//`, 2 KiB of metadata and tags that are not ASCII, which stay pending |
+| A wrong endpoint, key, certificate or bucket; `mc watch` | Refused with the cause | Met in the client tests |
+
+Of the independent test's scripts, three still exit with 1. One has those objects that MinIO refuses, and one changes a lock to `COMPLIANCE` without the right to do so at the remote. The third deletes
+versions under load, and counts the second copy of a restored version as a duplicate. For the runs above it was changed to allow one further copy for each deleted newer version, and to compare the current versions.
+
+These runs also found that an empty multipart object never reached MinIO, which computes no checksum for it. Writing down the remaining risk showed that `compare` missed a copy that was hidden by a delete
+marker at the remote. Both are fixed.

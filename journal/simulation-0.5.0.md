@@ -60,7 +60,7 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 560027 | Member 7 of set 0 still had the files of expired versions at the timeout | The check was wrong. That member's drive died 0.3 s before the check suspended the spares, so it kept its member | [The check waits for the takeover](moves.md#failing-seeds) |
 | 560223 | After the check of moves, with drives that were briefly full, a listing failed until the timeout | Probably a bucket that a client had deleted, as in two later seeds with this symptom | [The check creates it](moves.md#failing-seeds) |
 | 700014, 700507 | The events described none of a key's versions | The check was wrong. The simulation removes the notification rule before its last phase, and still expected events if that phase added a replication rule | It expects none after the removal. The check before it is unchanged |
-| 2000003023 | A noncurrent version "has never been queued" for replication | **Open.** The build predates two fixes of the scan for existing versions | None |
+| 2000003023 | A noncurrent version "has never been queued" for replication | A rule was deleted and put again while the version was pending, and its key still counted as scanned. It repeats at 85066b04 | [565d173d](replication.md#a-version-that-was-never-queued) |
 | 3100124 | A dead disk kept its member for ever, because an open upload might need it | The simulation was wrong. A fault had prevented the abort of an upload with an unacknowledged part in the format of 0.2.0, which no node can tell from a part that has lost shards | It repeats exactly those aborts after the faults. That replaces the abort of all uploads for seed 2000001013 |
 | 3100734 | 3 bodies started on a busy set, instead of 2 | The check measured the disks' rate with one tiny part, which no longer resets their window. By reading | It sends 3 parts. Its limit is unchanged |
 | 2000100154 | An access key expired early | **A defect.** A node that had just started created the key before it knew of an added set, and so missed that set's later counted time | The creation refreshes the map first. A scheduled test fails without that |
