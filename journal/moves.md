@@ -246,27 +246,40 @@ It finds a lost change for each of three removed safeguards: the generations in 
 
 With one or two sets, no two of three exist, so set 0 still decides alone, and may take the last spares. A replacement in the bay works without any decision.
 
+## What repeating the measurements found
+
+| Seen | Cause | Change |
+|---|---|---|
+| A drain of 20 s took 10 minutes on XFS hard disks, and its target kept failing with "the file does not exist" | The commit with one journal write flushed the drive through the label, which the target of a drain lacks. No cluster test has a disk that seeks | It flushes through the opening's token |
+| In 1 of 3 runs, `remove-node` was refused right after `drain --wait` had succeeded | A new disk lacked a new object for a moment, which passed for its refill | The command repeats its survey for 10 s, and remembers each disk that lacked nothing. It has no test of its own |
+
+`repair_that_has_failed_during_a_partition_is_not_reported_after_it` fails without its fix for only 1 of 10 seeds, and uses that one. Why the others
+clear the error in time is unknown. It did reliably show the first version's defect.
+
 ## The targets
 
-Clusters have 12 nodes on one machine. "boto3" is a client with 3 attempts that uploads and verifies masters of 20 MiB throughout. Those were single runs.
+Clusters have 12 nodes on one busy machine, with the optimized debug build. "boto3" is a client with 3 attempts that uploads and verifies masters of
+20 MiB throughout. Each row has three runs, and a simulation's runs have different seeds.
 
 | Check | Target | Measured |
 |---|---|---|
-| A disk dies | 12 holders without a command | Yes, under load, in `spare_replaces_a_dead_disk_and_is_one_of_eight_survivors` |
-| A node dies | The same. Its sets refill in parallel, each at 40% of a disk's rate | 4 sets at once, at 88 to 96% of disks capped at 5 MB/s without seeks, beside boto3. For hard disks, see the refill in `docs/performance/hard-disks.md` |
-| Draining an idle modelled hard disk | 175 MB/s | 172 to 177 MB/s, and 3 of 6 runs miss it. It was 137 |
-| The same at the brief's peak | Ingest keeps 95% | All of the offered rate, with the drain at 64 MB/s, in one run before the sorting by inodes |
-| A rack is cut off for longer than the delay | No spare is used | None, with 3 nodes paused for 5 delays beside boto3. A cluster test and a simulation cut their links |
-| All nodes are replaced by larger ones | No master fails, status exits with 0, the space is usable | 12 replacements beside boto3: 0 of 71 masters failed, 12 exits with 0, and 4 times the space. The key of a full set takes a larger master in `key_of_a_full_set_gets_the_space_of_larger_nodes` |
-| One node joins 12 | A new set, one disk of each set per node | 13 sets on 12 nodes each, after 11 moves. 0 of 14 masters of boto3 failed |
-| 14 days with dying disks | No loss, and an early alert | In the simulation, with days of 2 minutes: 19 of 24 spares used, no loss, and the alert's condition with 11 left |
-| A fault at each step | Every promise holds, and 8 disks serve | 36 scheduled cases pass, each with a read from 8 disks. Random seeds add other faults |
-| A rolling upgrade from 0.4.0 | | `drain` and `create-sets` are refused during it, and work after it, under load |
+| A disk dies | 12 holders without a command | 3 of 3, under load, in `spare_replaces_a_dead_disk_and_is_one_of_eight_survivors` |
+| A node dies | The same. Its sets refill in parallel, each at 40% of a disk's rate | 4 sets at once, the slowest at 87%, 86% and 78% of disks capped at 5 MB/s without seeks. 0 of 46 masters of boto3 failed. For hard disks, see the refill in `docs/performance/hard-disks.md` |
+| Draining an idle modelled hard disk | 175 MB/s | 181.6, 181.4 and 181.1 MB/s. Both disks transfer for 92 to 94% of the time in the first. That run also counts 3 rebuilt shards, but the counter includes the fill |
+| The same at the brief's peak | Ingest keeps 95% | 100% in each, with the drain at 78 to 79 MB/s |
+| A rack is cut off for longer than the delay | No spare is used | None, with 3 nodes paused for 5 delays. 0 of 151 masters failed. A cluster test and a simulation cut their links |
+| All nodes are replaced by larger ones | No master fails, status exits with 0, the space is usable | After the change of `remove-node`: 0 of 210 masters failed, 36 of 36 exits with 0, and 4 times the space. The key of a full set takes a larger master in `key_of_a_full_set_gets_the_space_of_larger_nodes` |
+| One node joins 12 | A new set, one disk of each set per node | 13 sets on 12 nodes each, and 0 of 37 masters failed |
+| 14 days with dying disks | No loss, and an early alert | In the simulation, with days of 2 minutes: at least 19 of 24 spares used, no loss, and the alert's condition with 11 left |
+| A fault at each step | Every promise holds, and 8 disks serve | The 36 scheduled cases pass, each with a read from 8 disks. So do 30 random seeds with moves |
+| Set 0 of three sets has 8 disks, or none | Members still move | All 5 dead disks are replaced, or the one of set 2, with 13 seeds |
+| A rolling upgrade from 0.4.0 | | `drain` and `create-sets` are refused during it, and work after it, under load. This is one earlier run |
 
 ## Left to do
 
 - The target decodes all missing shards itself, and so reads 8 bytes for each that it writes, over one link.
 - An open upload's parts cannot be restored from a vacated disk, which is why they block a move.
+- A spare of the same size cannot take the last few objects of a completely full set, because repair does not use the reserve. Letting it would use up the space that Complete needs.
 - A lost object or upload keeps the vacated disks of its set until it is deleted, and so delays `create-sets`.
 - If set 0 is lost in the moment between the proposal of a created set and its moves, the reset can keep that proposal. Nodes then join only after another `create-sets`.
 - A starting node that reaches no peer adopts the moves in its labels. A label from a generation that the cluster has since forgotten could then spread outdated ones.

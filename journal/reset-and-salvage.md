@@ -168,6 +168,25 @@ In the two schedules of a paused reset, the second reset now passes `--abandon-i
 Tests that reset a single set with fewer than 4 survivors now name old disks with `--from`, or keep 4 survivors. The full successor's test expects
 its omitted keys in the export bucket.
 
+## The testers' scripts
+
+Of 119 scripts from the tests of earlier releases, 118 pass. The other shows `s5cmd sync --delete`, which the known issues list among the cases that Barrow
+cannot fix. The first run of all of them also found a regression in admission: slow PutObjects made a healthy part wait for 50 s.
+
+15 scripts assumed behavior that has gone, and were adapted. The first five rows' scripts, except `random_salvage`, still fail with 0.4.0; the others were not run with it.
+
+| Scripts | Change | Why it is as strict |
+|---|---|---|
+| `reset_alone_matches_history` | It first resets with the 3 outdated disks alone. After a refusal every key must answer 503, and after a reset with a current fourth disk equal the model | The first adaptation named that disk at once, so a reset that trusts 3 disks would have passed. A new twin adds a live set, beside which the reset of the 3 runs |
+| `salvage_revives_forgotten_deletion` | A second set supplies the cluster records, and the disks that know the deletion never return. The reset is offered the earlier disks too | The first adaptation showed the reset 4 disks with the deletion. The export now proves that salvage has read the object |
+| `second_reset_after_failed_merge` | If the reset without the added set refuses, the key must answer 503, and return once that set is back | The second loss and the verdict are unchanged |
+| `later_marker_blocks_salvage`, `random_salvage` | They try the original reset, and after a refusal name just enough old disks | A program that accepts the original trigger gets it |
+| `java_crt_client_gets_error_after_status_200` | It pauses the node before the kill, because Complete now ends sooner | The verdict is unchanged |
+| Five more that reset a single set with under 4 survivors | As for `random_salvage` | The same. One now also reads the bodies that it only listed |
+| `salvage_after_format_restores_nothing` | If the format refuses, it resets | Every object must then return, whatever the exit status |
+| Two that rolled from 0.2.0 | They roll from 0.4.0 | Only the version numbers differ. The defect of one needed a running 0.2.0, so it has lost its subject |
+| `upgraded_bucket_keeps_16_answers` | It stops all nodes to upgrade from 0.2.0 | The real program still writes the answer |
+
 ## Left to do
 
 - An export needs at least one readable database. Manifests have the key, so shards alone could be exported too, without their attributes.
