@@ -53,14 +53,59 @@ So the gateway draws 3 sets, and measures one only if its last reports are bette
 
 ## Counts beside a set's queue
 
-With [one queue for each set](set-queue.md), a simultaneous start at the dense site put 9 to 21 masters on a set, instead of 11 to 13. Two causes follow from the code, and are fixed:
+With [one queue for each set](set-queue.md), a simultaneous start at the dense site put 9 to 21 masters on a set, instead of 11 to 13. Two guesses followed without a measurement: gateways
+used the highest count of any member, and an upload counted for 50 s after its last shard.
 
-- Only one member counts a reservation, and a gateway chose another whenever that one lagged. The others learn of the upload from its first shard, which now waits in the queue. Gateways use the highest count.
-- An upload stopped counting after 15 s without a shard, but the newest ones wait for 44 s. Status showed 186 of 276 uploads on a loaded machine. The limit is now 50 s.
+A log of every choice, with 24 nodes and 36 sets on a machine that was short of CPU time, showed that they were not enough:
 
-Neither is confirmed as the cause: the local reproduction had too little CPU time. The first estimates of the rates are another suspect.
+- **Counts went backwards.** One set was chosen at counts of 6, 7, 4, 5, 6, 5 and 4 within 8 s. Only one member counted a reservation, and a gateway used another whenever that one's reply was
+  100 ms late. Each member thus had a part of the reservations, so the highest count was still too low. Before the queue, the first shard told all members within milliseconds.
+- **Reservations ended after 15 s**, while the newest uploads still waited for their first grant.
+- **A Create that had competed for 5 s took its set without a reservation.**
+- The rates seemed not to be a cause. 90% of the estimates lay within 16% of the median.
+
+Now the first live member orders the reservations, and the gateway tells the other 11 of each. A set's count is the median of its members'. One timeout of 50 s replaces two.
+
+With that, the dense site had **10 to 13 masters per set, and took 191 s instead of 232 s**.
+
+**The rates were a second cause after all.** We then paused random nodes for 0.15 to 0.4 s during the start. One set reported 4 times its true rate, and got 17 masters. The average gave
+every part the same weight and began with its first sample, but the parts that end in a burst have estimates that are far too fast. Now a part weighs as much as the time since the previous one,
+and a rate counts only after 4 s of writing. That has not run at the dense site.
+
+| 272 clients start within 7 s on 24 nodes and 24 sets, with a lost node and pauses | Masters per set in each run |
+|---|---|
+| e024111f | 9 to 14 |
+| With the two guesses | 9 to 18 |
+| Every member counts | 6 to 16, 7 to 16, 10 to 13, 9 to 17 |
+| Also rates by time, on a busier machine | 10 to 13, 9 to 14, 10 to 13 |
+
+We attribute the sets with 6 or 7 to probes that the pauses had delayed. `simultaneous_uploads_spread_evenly_whatever_their_homes` now expects a rate only of the set that it keeps
+writing to, because the other sets write for under 4 s.
 
 ## A set that degrades while idle
 
-Still open. Its rate is known only from parts. Assuming the worst of every idle set with two dead disks would leave a quarter of 24 nodes' sets unused while two nodes are down, and the
-probe of 4 KiB cannot tell 1 MB/s from a seek. It needs a measured write of about 1 MiB before the choice.
+One of 3 sets gets two dead disks and two slow ones, and 24 masters start 15 s later. A rate was known only from parts, so that set got its third of them.
+
+| Option | Outcome |
+|---|---|
+| Assume the worst of an idle set with two dead disks | A quarter of 24 nodes' sets would be unused while two nodes are down |
+| Give an idle set one master, and let further Creates wait for its rate | On disks at 1/78 of the speed, that master takes 6 times as long as all others together |
+| A larger periodic write probe | Telling 12 MB/s from a seek needs 4 MiB, which is 90 GB a day on each idle disk |
+| **A probe when Create has chosen an idle set** | Built |
+
+The disk appends blocks of 4 KiB to 4 MiB, each 4 times the last, until one takes 50 ms longer than the smallest. That fits any speed, and subtracts seeks and fsyncs. A slow block is repeated, and one fast
+block ends the probe. The gateway compares only the disks of one set, and only a factor of 4 counts, so noise does not make equal sets unequal.
+
+| Disks of 1 MB/s; the two healthy sets need 40 s | Masters on the degraded set | The last master ends after |
+|---|---|---|
+| Before, with the slow disks at 1/78 | 8, which all failed | 161 s |
+| Now | 0, 0 | 42 s, 44 s |
+| Now, on a new cluster with 4 slow disks and no dead one | 0 | 44 s |
+| Now, at 1/10 | 1, which is its share | 42 s |
+
+Each figure is one run on a busy machine. Create took 1.7 to 2.8 s instead of 0.8 s at the median, and up to 4.4 s.
+
+**What failed.** The first probe wrote a new file for each block. With 3% stragglers among new files, a fifth of the disks met one, and 4 of 36 sets counted as slow. It also probed the
+sets of a sample one after another, and the median Create of a common start took about 6 s instead of 3 s. A second choice now probes all remaining sets at once.
+
+**What remains.** A set whose disks have all become slow passes the probe. So does one that has written a shard in the last 5 s, until its parts show the new rate.

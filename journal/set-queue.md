@@ -59,7 +59,16 @@ take, and then for 4.5 s at the disks. The slowest 1% are the parts of the uploa
 | **Each body reports what it found at Open** | Two calls per part. The host runs the write path's own `predict_delay` on the report, so which disks pace a part is decided in one place |
 
 Without grants there are no reports. So after 2 s without either, one body goes as a probe, and its Open refuses it if the delay is still long.
-The first probes come sooner, from 0.25 s, because fast disks that had written nothing yet idled for about 2 s after their first 5 parts. That gain is not measured.
+An idle queue sends that probe at once. Three later findings changed the reports:
+
+- **A new cluster on fast disks idled for 2 s.** A disk that has written nothing assumes one shard per second, and only a later Open corrected that. Probes from 0.25 s were a first remedy. Now a gateway reports again
+  when a stored body shows twice the rate, and a body that its disks refuse queues again without a backoff, once. The mean wait of a new cluster's first 96 parts is 0.05 to 0.18 s in three runs,
+  against 0.39 to 0.40 s with the early probes and 0.53 to 0.75 s in 0.4.0. **The whole upload is not faster**, though: 2.4 GB took 1.86 to 2.23 s on 8 quiet cores, against 1.59 to 1.74 s and 1.55 to 1.67 s. In the runs that measured the wait, the
+  slowest Complete took 0.3 to 0.7 s instead of 0.4.0's 0.15 s, and we did not find out why. Skipping the backoff first gave a request that had timed out another permit, which a test of the simulation found.
+- **Reports arrive in any order.** Five bodies start together, and the report of the first could replace that of the fifth, so that four more started. A test saw 9 permits where it allows 8, in 4 of 7 runs on a busy machine.
+  Among bodies that were granted before the current report, only a longer delay now replaces it. With 10 clusters on 2 cores, 18 of 20 runs pass. We attribute the rest to permits that wait for a CPU.
+- **Grants to bodies without a permit blocked the set.** 128 slow PutObjects of one client each reserved the disks for 4.5 s, at the rate of a cold disk, because none ever finished. A healthy part waited 50 s and was
+  refused, where 0.4.0 needed 0.1 s. A slow sender's body that gets no permit now returns its reservation, and the part takes 0.1 s.
 
 **Calls, not streams.** A stream per gateway and set would be 6,264 connections at 174 sets and 36 gateways, each with heartbeats. A call that is
 answered at the grant uses the existing connection. Any reply of the host's node shows that it is alive, so a probe is needed only between nodes that have no
@@ -113,7 +122,35 @@ With 110, 118, 130 and 145 s in flight, 0, 1, 2 and 3 of 8 masters fail, which i
 
 - **Keeping uploads alive has its price.** With parts of 72 ms and arrivals at 4 times the capacity for 10 minutes, the waiting parts reach 100 s. No master fails, but then nearly all capacity goes
   into keeping them alive: 5% in masters that finish meanwhile, and 65% at twice the capacity. Refusing new uploads would finish more, and fail those.
-- **Complete on a hot key** takes 26 s at the median in `hot_versioned_keys`, against a target of 2 s, and 1.6 s without other load. Admission is not on its path. By reading, the cause is the disk's I/O window
-  of 4 MiB: at 2 MB/s, every write of a register log above 16 KiB waits 2 s behind it. The same makes the slowest small PutObject take 4.5 s.
-- **A part still takes 126 calls**, against a target of 60. Admission has 3.7 of them. The others are the write path's: 51 register reads of the upload and its bucket, 24 of
-  revocations, 24 inventories and 12 markers. Each of the three reads happens before and after the body.
+- **180 writers of one key still get 503.** With fsyncs of 20 ms on a busy machine, a quarter of their Creates and 41% of their PutObjects failed at one attempt each. A register commits one change per round. A node would have to
+  commit the changes of its waiting requests together, which changes the proposer, and was not built.
+- **The calls of a part** have [their own file](calls-per-part.md).
+
+## The retry quotas of real clients
+
+A mock server refused the first two attempts of each of 160 parts, with 16 in flight. These many parts were stored before the client gave up:
+
+| `barrow bench` | boto3 1.45, `standard` mode | boto3 at its defaults | AWS CLI 2.36 | rclone 1.60 |
+|---|---|---|---|---|
+| 75 | 74 | 79 | 72 | All |
+
+## The targets
+
+Single runs of debug builds with capped disks, on a busy machine. Bold figures miss their target.
+
+| Workload | Target | Measured | The limit of a miss |
+|---|---|---|---|
+| boto3 with 90 s in flight, 15 minutes | No third attempt | 0 of 1,265 parts | |
+| With 118 s, 25 minutes | As few failures as the bound requires; 90% | 1 of 8 failed, which is the bound; **88%** | That master lasted for 23 minutes, and used 10% of the disks |
+| Masters arrive at 2 and 4 times the capacity | 85%, 70% | **82%**, 82%; none fails. Earlier 86%, 82% | The disks ran at 100%. The rest keeps the newer uploads alive, and one master is 4 points |
+| Requests like those of the SDKs for Rust and C++, as 5% of the parts at peak | No master fails | None of their 96 parts was refused | |
+| Links of 1, 10 and 100 Gbit/s, scaled | 90%, none fails | 98%, none fails | |
+| 5 senders at a scaled 130 Mbit/s and 4 fast ones, on one node | The same | 90% for the fast ones alone, and none fails, in 2 runs | The slow ones need second attempts. With `bench --link-speeds`, which sends whole chunks and so looks stalled, **one failed in 3 of 4 runs**, two of them with an earlier build |
+| Calls and Opens per part; new connections per node | 60, 1.05; 1/s | 51, 1.00; **1.5/s**. Degraded **67**, 1.00; 0.7/s | [Calls for slow disks, and pools that still grew](calls-per-part.md) |
+| PutObject of 1 kB at peak | 0.1 s | 0.03 s, and 0.22 s at most | |
+| Complete on hot keys | 2 s; 10 s | 0.25 s; 6.1 s. It was 36 s and 175 s before the disks' I/O window followed their rate | |
+| A set degrades while idle | 1.3 times | 1.05 to 1.1 times, [with a probe](placement.md#a-set-that-degrades-while-idle) | |
+| Two nodes die behind HAProxy; a gateway lacks a set | No master fails | None in either case | |
+
+The simulation's check of the write delay now sends three tiny parts instead of one before its burst, with the same limit. By reading, a disk's rate keeps its last three commits however old they are, so one part
+did not lower it, and three bodies then fitted into the delay. The seed that failed does not carry over to a later build.
