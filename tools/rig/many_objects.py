@@ -32,6 +32,19 @@ OBJECT_SIZE = "13KiB"
 BUCKETS = ("first-half", "second-half")
 STATUS_INTERVAL_S = 1
 OPTIONAL_PHASES = ("outage", "listing", "restart", "refill", "drain")
+HEALTH_COMMANDS = {"status": "status", "at_risk": "at-risk", "can_stop": "can-stop node1"}
+OBJECT_PATH = f"{BUCKETS[0]}/seed1/client0/object0"
+LISTING_COMMANDS = {
+    "usage": "usage",
+    "usage_of_prefix": f"usage {BUCKETS[0]}/seed",
+    "list": f"list {BUCKETS[0]}",
+    "uploads": "uploads",
+    "inspect": f"inspect {OBJECT_PATH}",
+    "verify": f"verify {OBJECT_PATH}",
+    "list_keys": "list-keys",
+    "export_buckets": "export-buckets",
+    "repair": "repair --wait",
+}
 
 
 def count_watches(pid: int) -> int:
@@ -84,10 +97,10 @@ class ManyObjectsRun:
         while not self.check_health():
             time.sleep(STATUS_INTERVAL_S)
 
-    def time_commands(self, prefix: str) -> None:
-        for command in (["status"], ["at-risk"], ["can-stop", "node1"]):
-            with self.measure_seconds(prefix + command[0].replace("-", "_")):
-                self.cluster.run_admin(*command, check=False)
+    def time_commands(self, commands: dict[str, str], prefix: str = "") -> None:
+        for name, command in commands.items():
+            with self.measure_seconds(prefix + name):
+                self.cluster.run_admin(*command.split(), check=name not in HEALTH_COMMANDS)
 
     def list_objects(self) -> None:
         paginator = create_client(self.cluster, 1, 1).get_paginator("list_objects_v2")
@@ -119,7 +132,7 @@ class ManyObjectsRun:
         self.kill_first_node()
         first_address = self.cluster.addresses.pop(0)
         self.store_objects(BUCKETS[1])
-        self.time_commands("outage_")
+        self.time_commands(HEALTH_COMMANDS, "outage_")
         self.cluster.addresses.insert(0, first_address)
         self.start_first_node("return")
 
@@ -131,10 +144,11 @@ class ManyObjectsRun:
             self.run_outage()
         else:
             self.store_objects(BUCKETS[1])
-        self.time_commands("")
+        self.time_commands(HEALTH_COMMANDS)
         if "listing" in phases:
             with self.measure_seconds("listing"):
                 self.list_objects()
+            self.time_commands(LISTING_COMMANDS)
         self.record_result("watches", count_watches(self.cluster.pids[1]))
         if "restart" in phases:
             self.kill_first_node()
