@@ -53,7 +53,7 @@ Objects that were written while a disk was down still take about 370 bytes on ea
 ## Many objects
 
 Single runs on one set on tmpfs, with objects of 13 KiB and a debug build. The machine had no idle CPU time, and was busier in the second column, which precedes the bound above.
-560,000 objects need 80 GB of tmpfs, and were **not run**. `tools/rig/many_objects.py` does that.
+[many-objects.md](many-objects.md) has the causes, further bounds, and the run with 560,000.
 
 | | 5,600 | 56,000 |
 |---|---|---|
