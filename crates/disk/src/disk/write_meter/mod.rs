@@ -17,9 +17,6 @@ use crate::report::{INITIAL_BYTES_PER_SECOND, WriteEstimate};
 
 /// A faster disk counts as this fast, so that a limit on the delay also limits the memory.
 const MAX_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
-/// The delay of a disk without groups follows its rate up to this. Its writers keep little in memory, and
-/// its gateways need more bodies at a time to fill the lanes of MD5.
-const MAX_UNGROUPED_BYTES_PER_SECOND: f64 = 4.0 * MAX_BYTES_PER_SECOND;
 /// More than a writer keeps in memory. The earlier bytes of a larger shard are on the device.
 const MAX_COUNTED_BYTES: u64 = 16 << 20;
 /// A shard whose bytes are still arriving counts for this long. Later its client is the limit.
@@ -120,12 +117,7 @@ impl WriteMeter {
                 && !shard.is_expedited
                 && (shard.waits_for_disk || now < shard.announced_at + ANNOUNCEMENT_LIFETIME)
         };
-        let max_rate = if self.group_bytes == 0 {
-            MAX_UNGROUPED_BYTES_PER_SECOND
-        } else {
-            MAX_BYTES_PER_SECOND
-        };
-        let bytes_per_second = rate.clamp(1.0, max_rate) as u64;
+        let bytes_per_second = rate.clamp(1.0, MAX_BYTES_PER_SECOND) as u64;
         let idle = WriteEstimate { delay: Duration::ZERO, bytes_per_second };
         let bytes = self.shards.iter().filter(is_ahead).map(Shard::get_counted_bytes).sum();
         // The oldest shard, or the open group, is partly written. A delay that fell in steps would admit
@@ -135,7 +127,7 @@ impl WriteMeter {
         let progress = self.busy_time.min(idle.predict_delay(committing_bytes));
         WriteEstimate {
             delay: idle.predict_delay(bytes).saturating_sub(progress),
-            bytes_per_second: bytes_per_second.min(MAX_BYTES_PER_SECOND as u64),
+            bytes_per_second,
         }
     }
 

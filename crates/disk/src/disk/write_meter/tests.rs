@@ -193,14 +193,3 @@ fn stalled_disk_stays_slow_after_its_shards_are_cancelled_and_until_it_commits()
     fixture.commit_bursts(8, 1, 250);
     fixture.assert_estimate(5.0, 4.0);
 }
-
-#[test]
-fn only_a_disk_without_groups_has_the_delay_of_a_rate_above_the_reported_one() {
-    for (group_bytes, expected_seconds) in [(0, 0.4), (192 << 20, 0.745)] {
-        let mut fixture = Fixture::new();
-        fixture.meter.set_group_bytes(group_bytes);
-        fixture.queue_shards(100);
-        fixture.commit_bursts(5000, 1, 4);
-        fixture.assert_estimate(expected_seconds, MAX_BYTES_PER_SECOND / 1e6);
-    }
-}
