@@ -15,7 +15,7 @@ use barrow_protocol::versions::{
     needs_refusals,
 };
 use barrow_rpc::{RpcError, Stream};
-use barrow_set_client::CallError;
+use barrow_set_client::{CallError, MIN_LAG};
 use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{PartVersion, WRITE_QUORUM};
 use bytes::Bytes;
@@ -184,8 +184,11 @@ impl ShardReceiver<'_> {
     ) -> Result<(), CallError> {
         let report = self.replica.disk.get_report();
         let backlog = self.replica.hint_offers.lock().predict_awaited_backlog(report.writes);
-        // A PutObject is published at once, so a hint would be too late to make this disk a holder.
-        let request = backlog.filter(|_| self.is_part).map(|backlog| DeferralRequest { backlog });
+        // A PutObject is published at once, so a hint would be too late to make this disk a holder. For a
+        // short backlog, the disk would defer more than it delivers, and each Complete would cause the next.
+        let request = backlog
+            .filter(|&backlog| self.is_part && backlog >= MIN_LAG)
+            .map(|backlog| DeferralRequest { backlog });
         let payload = request.as_ref().map(encode_value);
         let reply: ShardReply =
             (report, Ok(Progress::Opened { part_state: Box::new(part_state), delay }));

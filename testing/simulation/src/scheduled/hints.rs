@@ -30,6 +30,7 @@ fn find_absent_member(workload: &Workload<'_>) -> usize {
 /// Stores part 1 while a member is down, and then starts that member.
 async fn store_part_without_member<'a>(
     workload: &'a Workload<'a>,
+    size: usize,
 ) -> Result<(Upload<'a>, ListedPart)> {
     // A new cluster reaches the version that has hints within seconds.
     sleep(Duration::from_mins(1)).await;
@@ -39,7 +40,7 @@ async fn store_part_without_member<'a>(
     // The gateway learns of the failure from this.
     workload.get_status().await?;
     world.get_endpoint(world.nodes[0]).node.cluster.list_sets()[0].measure_load().await;
-    let part = upload.send_part(1, workload.generate_payload()).await?;
+    let part = upload.send_part(1, Payload::generate_with_size(&world.random, size)).await?;
     Ok((upload, part))
 }
 
@@ -83,7 +84,7 @@ fn late_hint_of_a_replaced_part_does_not_bring_that_part_back() -> Result<()> {
     for is_published_first in [false, true] {
         run_test(1, ONE_SET, async |workload| {
             let (world, key) = (workload.world, &workload.keys[0].name);
-            let (upload, _) = store_part_without_member(workload).await?;
+            let (upload, _) = store_part_without_member(workload, 100).await?;
             let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
             let old_part = gateway.list_parts(key, upload.1).await?.parts.remove(0);
             let old_path = UploadFile::Shard(old_part).get_path(UploadRef::new(key, upload.1));
@@ -113,7 +114,7 @@ fn late_hint_of_a_replaced_part_does_not_bring_that_part_back() -> Result<()> {
 #[test]
 fn gateway_with_a_slow_link_does_not_keep_repair_from_rebuilding_its_hints() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        let (upload, part) = store_part_without_member(workload).await?;
+        let (upload, part) = store_part_without_member(workload, 100).await?;
         upload.complete(part).await?;
         start_delayed_delivery(workload, Duration::from_mins(10)).await?;
         let started_at = Instant::now();
@@ -126,7 +127,7 @@ fn gateway_with_a_slow_link_does_not_keep_repair_from_rebuilding_its_hints() -> 
 #[test]
 fn repair_does_not_begin_an_object_whose_hints_are_offered() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        let (upload, part) = store_part_without_member(workload).await?;
+        let (upload, part) = store_part_without_member(workload, 100).await?;
         upload.complete(part).await?;
         start_delayed_delivery(workload, 29 * SECOND / 10).await?;
         sleep(SECOND / 2).await;
@@ -140,7 +141,9 @@ fn repair_does_not_begin_an_object_whose_hints_are_offered() -> Result<()> {
 #[test]
 fn member_defers_a_new_shard_while_a_complete_waits_for_its_hint() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        let (world, (upload, part)) = (workload.world, store_part_without_member(workload).await?);
+        // A disk that has just started expects to need 0.75 s for the shard.
+        let (upload, part) = store_part_without_member(workload, 6_000_000).await?;
+        let world = workload.world;
         let other_upload = Upload::create(workload).await?;
         let [cancel_count, hint_count] =
             [CancelShard::METHOD, WriteHint::METHOD].map(|method| count_calls(world, method));

@@ -135,12 +135,16 @@ impl HintOffers {
             |time: Duration| (time.as_secs_f64() * writes.bytes_per_second as f64) as u64;
         let queued_bytes = to_bytes(writes.delay);
         // The write delay omits shards whose bytes arrive slowly, so hints are counted separately.
-        let sending_bytes: u64 = self.offers.values().map(|offer| offer.sending.bytes).sum();
-        let hint_bytes = self.receiving_bytes.max(sending_bytes);
+        let hint_bytes = self.count_started_bytes();
         let spare_bytes =
             to_bytes(SPARE_CAPACITY_DELAY).saturating_sub(queued_bytes.max(hint_bytes));
         let share_bytes = queued_bytes * u64::from(share_percent) / 100;
         spare_bytes.max(share_bytes.saturating_sub(hint_bytes))
+    }
+
+    /// Returns the bytes of the hints that are being sent or written.
+    fn count_started_bytes(&self) -> u64 {
+        self.receiving_bytes.max(self.offers.values().map(|offer| offer.sending.bytes).sum())
     }
 
     /// Records that a Complete waits for `upload`, and returns how long the disk needs for its hints and
@@ -170,7 +174,7 @@ impl HintOffers {
     }
 
     /// Returns how long the disk needs for the hints of the uploads for which `is_selected` holds, and
-    /// for all that it is receiving.
+    /// for all that have started.
     fn predict_backlog(
         &self,
         writes: WriteEstimate,
@@ -180,7 +184,7 @@ impl HintOffers {
         let selected = uploads.filter(|offered| is_selected(offered.upload));
         let idle = WriteEstimate { delay: Duration::ZERO, ..writes };
         let waiting_bytes: u64 = selected.map(|offered| offered.waiting.bytes).sum();
-        idle.predict_delay(waiting_bytes + self.receiving_bytes)
+        idle.predict_delay(waiting_bytes + self.count_started_bytes())
     }
 
     /// Returns how long the disk needs for the hints that Completes wait for, if there are any.
