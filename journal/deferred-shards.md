@@ -75,6 +75,12 @@ We logged the 20 masters with 9 holders in two runs beside a dead disk. 15 lacke
 and the old one was still slow or incomplete. A recovered disk needs about 4 s to show its rate, because it gets only a second of hints at the old rate. With a Complete of 6 s, that window is 40% of
 each period. Repair then awaits the hints of such an object, so its tenth holder comes before any other backlog. How long that takes was not measured.
 
+### Deferral that never ended
+
+In the slow run of `degraded-peak` below, one disk had a few hints from the start. With three Completes a second, it deferred every shard for the remaining 25 s, although its queue was
+empty: each deferred shard made another Complete wait. Parts then had only 9 streams and waited for every straggler, and the last masters had 9 holders, because their newest hints were not offered yet.
+A disk now asks for deferral only while its awaited hints take 0.5 s. The figures above predate that.
+
 ## Smaller causes
 
 | Case | Cause | Change | Result |
@@ -88,12 +94,13 @@ each period. Repair then awaits the hints of such an object, so its tenth holder
 
 ## What stands in the way
 
-- **The sweep** has a median of 91% over 12 seeds, and only one is below 80%. The four lowest each have at least two faults that move or flap.
+- **The sweep** has a median of 91% over 12 seeds, and two are below 80%. The four lowest each have at least two faults that move or flap.
   Its roofline allows no time for delivering hints, which takes at least a twelfth of the set while a healthy disk has any. So 94% would need hints to wait until the load ends.
 - **Seed 5095** is unchanged at 50%, with Completes of 58 s, and one of 261 masters failed after a timeout. Its cause is as [before](lagging-disks.md#why-masters-failed-in-seed-5095): the disk with high latency
   needs over a minute to return, and the set then has 8 or 9 disks.
-- **`degraded-peak`**: not diagnosed. One run before these changes had 94%, and three during them 85, 87 and 92%, all on 8 cores of a busy machine. The reads had 112 to 121%, so their
-  regression did not show. The runs that were slower also had the longer Completes, of 3.7 and 4.9 s against 2 s. A run lasts 32 s, so one such Complete at its end would explain the loss.
+- **`degraded-peak`** varies too much. In alternating runs on 8 cores of a busy machine, deferral had 92, 79 and 95%, and 0.4.0 had 93 and 93%. Reads had 106 to 118%. No healthy disk lagged
+  after the first 3 s of the slow run, so the rate window is not the cause. The disks wrote at full speed for 27 of its 38 s. It lost about 4 s at the start, in which the disks had nothing
+  queued, and 4 s at the end. The start is not diagnosed.
 - **The number of rules** is 13, against the aim of 8. Deferral is new. We deleted only parts of rules: Complete's eighth of the parts, and the exception for offers to slow disks.
 - **Not run again:** 10,000 parts, and the absences of 10 minutes.
 
