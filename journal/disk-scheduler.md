@@ -1,7 +1,7 @@
 # One scheduler for each hard disk
 
 [Disk scheduling](../docs/disk-scheduling.md) has the rules, and [hard disks](../docs/performance/hard-disks.md) the current figures. This file has the first
-design and then [its second round](#the-second-round). [Reads, rebuilds and scrub](read-pipelines.md) have their own file.
+design and then [its second](#the-second-round) and [third round](#the-third-round). [Reads, rebuilds and scrub](read-pipelines.md) have their own file.
 
 ## Problem
 
@@ -209,6 +209,79 @@ Milliseconds of a disk's second on SATA, which the model's trace attributes. The
 At full speed, a Complete at saturation takes 1.1 to 1.3 s, and the slowest of 42 took 2.1 s. By the traces, each of its four steps with an fsync waits for the 25 to 45 MiB in the cache of the
 ninth fastest disk. We did not trace the slowest.
 
+## The third round
+
+Single runs of 30 to 55 s with a trace, on a busy machine. Milliseconds of a disk's second on SATA, before and after the first three changes below, which were not measured apart in the cluster.
+The trace's causes separate them.
+
+| | `healthy` before | After | `small-parts` before | After | `long` on SAS, after | `degraded`, after |
+|---|---|---|---|---|---|---|
+| Shard writes | 871 | 918 | 709 | 770 | 953 | 802 |
+| Shard reads | | | | | | 100 |
+| Positioning between shards | 5 | 1 | 11 | 2 | 2 | 20 |
+| XFS log, and its writes per second | 48 (2.9) | 32 (1.5) | 150 (9.2) | 139 (5.4) | 22 (0.9) | 29 (1.4) |
+| Inodes, directories, manifests | 14 | 14 | 22 | 29 | 10 | 20 |
+| Registers | 24 | 23 | 24 | 22 | 2 | 20 |
+| Idle | 38 | 11 | 83 | 37 | 10 | 9 |
+
+The first column ran without idle CPU time, and had 891 and 14 on a quiet machine.
+
+### One journal write for a group
+
+The first design rejected this, because it depends on the journal's order and seemed to save only 8 ms. **That was too low:** the drive also idled for 2 to 37 ms between the two writes, while 30 files
+were fsynced. And XFS does promise the order: it logs a file's size and extents before a direct write returns, logs the inode again in the rename, and recovers its log only in order.
+
+| Option | Verdict |
+|---|---|
+| **Flush the cache through the fsync of an unchanged file, rename, fsync the directories** | Built. A shard is still on the media before it has its name, and fails if any fsync has failed since its write |
+| Rely on the flush that precedes the log write | It would save 2 to 5 ms of idle time. But after a failed flush and a crash, a shard could have its name without its data |
+| The same on ext4 | It can be mounted without a journal, and `statfs` does not tell |
+| The same with a manifest | That is written through the page cache, and waiting for its writeback needs `sync_file_range`, so unsafe code |
+
+One group in 30 s still uses fsyncs, to measure the device. **Our first version flushed through the label,** which the target of a drain lacks, so a drain of 20 s took 10 minutes. The drain benchmark found that, and it now uses the token.
+The simulation gives half of its slow drives this order. `power_loss.py` cut the power too early and among too many manifests to reach this path, so it has gained `--long-masters`. Its default load is unchanged.
+
+### Other changes
+
+| Change | Problem | Effect |
+|---|---|---|
+| Copies of markers that already wait for a group join it | Backfill took them for missing. Each copy was a journal write in mid-group: two flushes, two seeks and a lost revolution, about 41 ms | Part of the fall in log writes above |
+| A write runs alone for half of its time | Four writes started together after each commit. They arrived out of order, and some landed in another allocation group | Positioning between shards fell by three quarters |
+| The read probe waits up to 20 s while large reads succeed | It interrupted a shard every 4 s | No gain that we could measure: aged cold reads stayed at 98% |
+| A round of repair starts at the previous one's deadline | At saturation the sources read nothing for 4 of every 14 s | Refill rose from 19.3 MB/s to 23.3-28.1 |
+| Downloads weigh 3 more instead of 2 | Ingest had 78.9% and readers 12.1%. With 4 they had 77.1 and 14.4% | 78.3 and 13.4% |
+
+The [I/O window](io-window.md) has its own file.
+
+### One `aws s3 cp` had not become slower than 0.4.0
+
+The 158 MB/s were from an intermediate build, and we found no fall against 0.4.0. We did not bisect that build. Single runs, in MB/s:
+
+| | 0.4.0 | Before this round | After |
+|---|---|---|---|
+| `frames.py`, where the disks seem not to be the limit | 190 | 189 | 191 |
+| The same at a quarter of full speed, on a busy machine | 67 | 80 | 114, 106 |
+| `s3load` with 10 parts of 8 MiB in flight, at that speed | 126 | 129 | 143 |
+
+Ten parts in flight give groups of 3.3 shards, and the disk spends 59% of its time reaching the log.
+
+### Other devices
+
+| One run each | 0.4.0 | Now |
+|---|---|---|
+| `long` on ext4 | 74% | 90% |
+| `run.py --profile straggle --fsync-ms 20 --disk-mb-s 40`, MB/s | 302 | 305 |
+
+### Ceph
+
+[The comparison](../docs/performance/hard-disks.md#beside-ceph-and-minio) ran on two quiet machines of one type: first Barrow and MinIO, four clusters at a time, and then two Ceph clusters beside one of Barrow.
+Ceph was meant to run on the first, but 13 of 15 starts failed with two clusters at once. All 15 worked with `fs.aio-max-nr` raised. Beside Ceph, a later build of Barrow had 89.8% for `healthy`, and 76.9 and 12.8% for `degraded`.
+
+### The tests fail without their mechanisms
+
+We made 21 edits of the window, the pacer, the slices, the queue and the detector, one at a time, and a test failed for each. Three more, of the flush, its confirmation and the markers' copies,
+failed their own tests. The overlap of repair's rounds and the rarer read probe have no test of their own.
+
 ## Changed tests
 
 - `disk_uses_groups_only_while_its_fsyncs_are_slow` made every fsync slow, which now means latency. `disk_uses_groups_only_while_it_seeks` and the detector's own tests replace it.
@@ -219,15 +292,12 @@ ninth fastest disk. We did not trace the slowest.
 - `pacing_follows_a_disk_that_recovers_from_a_long_slowdown` stays slow for 120 s instead of 90, because four groups of the new size take 108 s. Its assertion is the same.
 - The scheduler's tests expect repair's new share and the new size of a full group.
 
-## Left to do, largest first
+## What stands in the way
 
-1. **Small parts on SAS** miss their target by 3 points, all of it idle time. We suspect the empty flushes between the two writes of the journal, which pass through two loop devices in that model.
-2. **Short masters** cost `healthy` 5 points against `long`: 2 for five register writes each, 1.5 for the journal, and the rest for idle time and seeks around those. At real lengths that is about 20 times rarer.
-3. **Backfill copies markers that only wait for the next group.** We suspect it of the isolated journal writes in the timelines, which take about 0.5%. Letting such copies join the group needs a longer timeout than their 1 s.
-4. **XFS writes its inodes back** every 30 s, with about 60 seeks over all allocation groups. Markers that are created in `tmp/` and renamed would touch fewer of them. Half speed doubles this cost.
-5. **Aged cold reads** had 1.7 seeks per shard, where one disk alone has 1.0. That run preceded the quicker start of large windows. The read probe also interrupts a shard every 4 s.
-6. **A round of repair** waits for its last commit before the next starts. We estimate that at 5 of 45 s at saturation.
-7. **The window of running jobs** is 4 MiB at any speed, so on a device of 2 MB/s every read waits 2 s behind it.
-8. **One `aws s3 cp` with parts of 8 MiB** fell from 158 to about 135 MB/s across the new size of groups and two unrelated changes. It is not bisected.
-9. ext4 and a device whose fsync is pure latency were not measured again in the second round.
-10. The comparison with Ceph and MinIO was not repeated, and most figures of the second round are single runs without 0.4.0 beside them.
+1. **Small parts** are 3 points behind Ceph, whose journal is in memory. The way to the log and back takes 139 ms of a second, and 80 parts in flight allow no larger groups. Only a journal on another device removes that.
+2. **Short masters** cost `healthy` 5 points against `long`, for about six register writes and a manifest each. The disks write shards for 90 to 91% of their time, and acknowledgements scatter between 88 and 90%.
+   `aged` has 88 to 89% and 86 to 88%. Its one run on SAS had only 83 and 82%, while the host took CPU time from the machine, and was not repeated.
+3. **Cold reads** miss by 4 points, and aged ones by 7. One seek for each shard allows about 131 and 114%, and the disks make 1.5 to 1.7. The timelines show three causes: two small windows at the start of each master of only 36 parts,
+   shards that were written in two extents when memory was short, and one check of every object soon after the ingest. The last two thirds of an aged window read 104 and 108%.
+4. **The slowest Completes of masters** take 2.3 and 4.5 s at full speed, against a target of 2 s, whereas those of one part take at most 1.4 s. We suspect their wait for the hints of a twelfth holder, and did not trace it.
+5. **XFS writes its inodes back** every 30 s, with about 70 writes over all allocation groups in 240 ms. Half speed doubles this cost.
