@@ -5,6 +5,7 @@
 //! | All | New shards; gateways also refuse new uploads, buckets and tags |
 //! | 3/4 | Gateways refuse inline objects of running requests, and registers of absent keys and of versions |
 //! | 9/16 | The shards that a Complete rebuilds |
+//! | 1/2 | The reset of the disk's set |
 //! | 1/3 | The replacements of discarded shards |
 //! | 5/16 | Gateways refuse the forwards of new keys to other sets, and the delete markers and logged answers of small objects |
 //! | 1/4 | Manifests, and the growth of this disk's registers |

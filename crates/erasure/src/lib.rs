@@ -14,7 +14,7 @@
 //!
 //! [`PartLayout`] does the arithmetic, [`PartEncoder`] produces the shards, [`PartIdentity`]
 //! verifies them and [`reconstruct_shards`] recomputes any shard from 8 others. The layout is a
-//! stored format; `docs/erasure-coding.md` specifies it.
+//! stored format; `docs/design/erasure-coding.md` specifies it.
 
 mod checksum;
 mod cross_checksum;

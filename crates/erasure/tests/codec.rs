@@ -49,7 +49,7 @@ fn encode_part(part: &Bytes) -> Shards {
     encode_in_chunks(part.clone(), 3, || usize::MAX)
 }
 
-/// The format as `docs/erasure-coding.md` specifies it, one bit at a time and with no library.
+/// The format as `docs/design/erasure-coding.md` specifies it, one bit at a time and with no library.
 mod reference {
     use super::Shards;
 

@@ -2,7 +2,7 @@
 //!
 //! Every bucket and every key has a register, whose value is a state machine that decides all
 //! races. This crate sequences those transitions with the work on shards and manifests, and
-//! each module explains why its sequence is safe. `docs/uploads.md` has an overview.
+//! each module explains why its sequence is safe. `docs/design/uploads.md` has an overview.
 //!
 //! An operation gets from a key to a set with [`Gateway::locate_key`] to read, with
 //! [`Gateway::change_key`] to write, or with [`Gateway::locate_upload`] if it has an upload id. It

@@ -1,4 +1,11 @@
 //! Compares this node's wall clock with those of its peers and its clients.
+//!
+//! A signature is current if it agrees with the median of these clocks. If exactly half of them differ
+//! from the others, the node continues from the latest time on which any node has seen most clocks
+//! agree. A node that has seen no agreement since its start contributes its wall clock instead.
+//!
+//! While a node's own clock is wrong, its `Date` header has the median, because some SDKs set their
+//! clocks by that header.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

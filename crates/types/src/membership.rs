@@ -1,7 +1,7 @@
 //! Which members have moved away from the disks that the cluster map gives them.
 //!
 //! A *member* is one of the 12 positions of a set. A *move* gives it to another disk, which starts
-//! without state, like a disk that was replaced in its bay. `docs/moves.md` has the protocol.
+//! without state, like a disk that was replaced in its bay. `docs/design/moves.md` has the protocol.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! The names and records on a disk. `docs/disk-format.md` specifies them.
+//! The names and records on a disk. `docs/design/disk-format.md` specifies them.
 
 mod names;
 mod records;

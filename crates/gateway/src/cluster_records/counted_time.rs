@@ -2,6 +2,15 @@
 //!
 //! Until it has one, the set ends no retention and no lifecycle period. A time that is too early
 //! only delays those until `barrow admin confirm-clock`.
+//!
+//! The set takes the first of these sources that exists:
+//!
+//! | Source | Typical case |
+//! |---|---|
+//! | The counted time of another set | An expansion, or a reset |
+//! | The counted time on the old disks of a reset | The reset of the only set |
+//! | The creation time of the newest bucket with object lock or a lifecycle rule | An upgrade from a release before 0.3.0 |
+//! | The clock of the set, unless the set was added or reset | A new cluster |
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, CLOCK_REGISTER, ClockRecord, decode_record};

@@ -14,7 +14,7 @@
 //! | `spare` | Each disk without a member | Checks, fills or erases the disk |
 //! | `copy` | The target of a drain | Copies the source's shards before the move |
 //!
-//! `docs/moves.md` explains why a move is safe.
+//! `docs/design/moves.md` explains why a move is safe.
 
 pub(crate) mod commands;
 mod copy;

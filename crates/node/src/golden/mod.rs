@@ -1,7 +1,7 @@
 //! Pins the bytes of every message and record of the current cluster version.
 //!
 //! postcard names no fields, so a changed type still compiles and passes every test of one build,
-//! but another build misreads it. `docs/versions.md` has the steps to change a format.
+//! but another build misreads it. `docs/design/versions.md` has the steps to change a format.
 
 mod sampler;
 
@@ -199,7 +199,7 @@ fn formats_match_the_golden_file() {
     let (version, lines) = include_str!("version-4.txt").split_once('\n').unwrap();
     for (released_digest, name) in lines.lines().map(|line| line.split_once("  ").unwrap()) {
         let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
-        assert!(is_unchanged, "`{name}` differs from {version}; see docs/versions.md");
+        assert!(is_unchanged, "`{name}` differs from {version}; see docs/design/versions.md");
     }
     expect_test::expect_file!["formats.txt"].assert_eq(&text);
 }

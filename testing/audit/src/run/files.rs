@@ -1,4 +1,4 @@
-//! Reads the disks' directories directly, as `docs/disk-format.md` describes them.
+//! Reads the disks' directories directly, as `docs/design/disk-format.md` describes them.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirEntry};
