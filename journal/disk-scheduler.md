@@ -260,7 +260,7 @@ The 158 MB/s were from an intermediate build, and we found no fall against 0.4.0
 | | 0.4.0 | Before this round | After |
 |---|---|---|---|
 | `frames.py`, where the disks seem not to be the limit | 190 | 189 | 191 |
-| The same at a quarter of full speed, on a busy machine | 67 | 80 | 114, 106 |
+| The same at a quarter of full speed, on a busy machine | 67, 101 | 80, 93 | 114, 106 |
 | `s3load` with 10 parts of 8 MiB in flight, at that speed | 126 | 129 | 143 |
 
 Ten parts in flight give groups of 3.3 shards, and the disk spends 59% of its time reaching the log.
