@@ -168,7 +168,7 @@ The newest promises had no check from outside, so we checked them once on local 
 | Late nodes | 2 were skipped, and used again afterwards. No upload failed, and nothing was skipped, with 3 late and 1 dead, 2 late and 3 dead, or 5 late; each of those three cases finished only one object |
 | Backfill on saturated disks | From 6 common holders to 9 in 24 s and to 10 in 44 s. Complete rebuilt nothing |
 
-[Admission](../docs/admission.md) now states these exceptions, and one more: without
+[Admission](../docs/design/admission.md) now states these exceptions, and one more: without
 `amz-sdk-request`, a part that had its permit outlasts one queue timeout of isolation, not two.
 
 ## Review of `write.offload_late_nodes`

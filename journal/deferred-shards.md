@@ -1,6 +1,6 @@
 # Holders under a moving fault: deferring new shards
 
-This continues [lagging-disks.md](lagging-disks.md). [The write path](../docs/write-path.md#awaited-hints) has the resulting rules.
+This continues [lagging-disks.md](lagging-disks.md). [The write path](../docs/design/write-path.md#awaited-hints) has the resulting rules.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One scheduler for each hard disk
 
-[Disk scheduling](../docs/disk-scheduling.md) has the rules, and [hard disks](../docs/performance/hard-disks.md) the current figures. This file has the first
+[Disk scheduling](../docs/design/disk-scheduling.md) has the rules, and [hard disks](../docs/performance/hard-disks.md) the current figures. This file has the first
 design and then [its second](#the-second-round) and [third round](#the-third-round). [Reads, rebuilds and scrub](read-pipelines.md) have their own file.
 
 ## Problem

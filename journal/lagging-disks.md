@@ -1,6 +1,6 @@
 # Leaving a lagging disk behind at once
 
-This continues [handoff.md](handoff.md), and [deferred-shards.md](deferred-shards.md) corrects its limit on holders. [The write path](../docs/write-path.md#disks-that-fall-behind) has the resulting rules.
+This continues [handoff.md](handoff.md), and [deferred-shards.md](deferred-shards.md) corrects its limit on holders. [The write path](../docs/design/write-path.md#disks-that-fall-behind) has the resulting rules.
 
 ## The problem
 

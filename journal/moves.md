@@ -4,7 +4,7 @@
 
 A dead disk left its set with 11 holders until someone exchanged it in its bay, and a dead node left every one of its sets so.
 A disk could not be retired without a rebuild from 8 others, and a node not at all. The map fixed each member to one path, and
-every label, address and slot repeated that. [docs/moves.md](../docs/moves.md) describes the result; this file has the reasons.
+every label, address and slot repeated that. [docs/moves.md](../docs/design/moves.md) describes the result; this file has the reasons.
 
 Objects stay on their sets. Several members per disk would repair faster, but more sets lose more to a correlated failure.
 

@@ -157,7 +157,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.disk }} has not finished checking its files since it was opened"
-          runbook: docs/repair.md#long-passes
+          runbook: docs/design/repair.md#long-passes
       - alert: BarrowDiskSlow
         expr: avg_over_time(barrow_disk_slow[10m]) > 0.5
         for: 5m
@@ -178,7 +178,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The scrub of {{ $labels.disk }} is {{ $value | humanizeDuration }} behind its schedule"
-          runbook: docs/repair.md#scrub
+          runbook: docs/design/repair.md#scrub
       - alert: BarrowBackgroundWorkFailing
         expr: (barrow_disk_failing_workers > 0 and barrow_disk_live == 1) or barrow_node_failing_workers > 0
         for: 30m

@@ -15,7 +15,7 @@ salvage, but only if all its objects were on lost sets too: a write stores the b
 **Why that has no fix:** CreateBucket is promised to succeed with only the home. Its messages then reach no other disk, so after the
 loss of the home the cluster has the same files as if the request had never been sent. A program that shows the bucket in
 the first history therefore invents it in the second. The only other choice is to refuse the request, which breaks
-[that promise](../../docs/cluster-records.md#the-sets-that-a-request-needs) in every outage. The bucket is lost like any object of that set.
+[that promise](../../docs/design/cluster-records.md#the-sets-that-a-request-needs) in every outage. The bucket is lost like any object of that set.
 
 **Cost:** CreateBucket with object lock gets 503 while any set refuses writes.
 

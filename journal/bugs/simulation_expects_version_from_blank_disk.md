@@ -5,7 +5,7 @@
 **Symptom:** "node 10 writes version 2, expected 3".
 
 **Cause:** The check was wrong. The node's only disk was wiped, and it restarted during a power cut of the cluster. A node learns
-the [version](../../docs/versions.md#the-cluster-version) from a label or a peer's handshake, and it had neither. The check
+the [version](../../docs/design/versions.md#the-cluster-version) from a label or a peer's handshake, and it had neither. The check
 took every open disk for a labelled one.
 
 **Fix:** The exception for a node that has read no label includes open disks without one.

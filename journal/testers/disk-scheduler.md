@@ -6,8 +6,8 @@ No acknowledged data was lost, no answer was wrong, no request used up its 3 att
 ## Promises
 
 - P1, P3, P4 and P9, also after a power loss. Requests proceed without slow disks while a quorum remains.
-- [The scheduler](../../docs/disk-scheduling.md): no class starves, transfers pause for at most 3 s, and a small read waits for at most 32 MiB of writes.
-- "A disk with spare capacity hedges a straggling write of up to 2 MiB", in [the write path](../../docs/write-path.md).
+- [The scheduler](../../docs/design/disk-scheduling.md): no class starves, transfers pause for at most 3 s, and a small read waits for at most 32 MiB of writes.
+- "A disk with spare capacity hedges a straggling write of up to 2 MiB", in [the write path](../../docs/design/write-path.md).
 - A node stops on SIGTERM, and `cluster check` warns if XFS lacks `logbsize=256k`.
 
 ## Finds
