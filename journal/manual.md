@@ -1,0 +1,69 @@
+# The structure of the manual
+
+## Problem
+
+Before this work, `docs/` had 47,490 words and the changelog 8,800, against an aim of 22,000 for `docs/`. Reading all of it in one sitting showed three defects:
+
+- **No separation.** 38 pages lay in one directory without an index. An operator found the exit statuses of `status` in the page on repair, the audit log in the page on monitoring, and the
+  step after a power failure behind four sections of mechanism.
+- **Thresholds instead of reasons.** The design pages listed every timer and fraction, each of which also stands beside its constant. They drifted, and they hid the reason for the mechanism.
+- **Compression.** Earlier attempts to save words had removed subjects and definitions: "A request that only it refuses gets 503", or table cells with two limits and two errors.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shorten each sentence | Rejected. That had caused the third defect |
+| Move the design, test and format pages into READMEs of the crates | Rejected. It would bring `docs/` near the aim without removing a word, and the package would lose them |
+| Delete the design pages, and rely on the module documentation (18,000 words) | Rejected. That has no overview across crates, and user pages link to the reasons |
+| Split the runbook by subject | Rejected. Status messages name its headings. It has four groups and a table of contents instead |
+| Merge the cluster records into the page on metadata | Tried and undone. The result had two subjects |
+| User pages at the top, and `docs/design/` with mechanisms and reasons only | Chosen |
+
+The rule for a number: it stays if a user can observe it or must plan for it. Otherwise it stands only beside its constant, and the design page names the module.
+
+## Result
+
+| Pages | Words before | After |
+|---|---|---|
+| Users and operators | 24,876 | 23,751 |
+| Design, with the architecture | 16,816 | 11,031 |
+| Testing and benchmarking | 1,766 | 1,742 |
+| Measurements | 4,032 | 4,444 |
+| All of `docs/` | 47,490 | 40,968 |
+| `CHANGELOG.md` | 8,800 | 2,414 |
+
+The counts are from `wc -w`, so they include code blocks and the bars of tables.
+
+**The aim of 22,000 words is missed.** The guess was that the user pages would shrink by a third. They shrank by 5%, because they repeated little, and because readable sentences are longer
+than compressed ones. They also gained the index, and the sections from the table below. What remains there is procedures that tests run, reference tables and promises. To go much further, a feature
+must go with its pages: reset and salvage take about 2,000 words, and backup with rclone 1,000.
+
+## What moved where
+
+| Content | From | To |
+|---|---|---|
+| Exit statuses, JSON and workers of status | Repair | Monitoring |
+| The audit log | Monitoring | Audit, with the controls |
+| The upgrade from a release before 0.4.0; what a reset by 0.4.0 can have left | Runbook; Retirement | The changelog's upgrade steps |
+| The upgrade steps of 0.2.0 to 0.4.0 | Three procedures | One procedure, and one table of changes for each release |
+| The registers of noncurrent versions | Versioning | Metadata |
+| The sources of the first counted time; ties between clocks | Clocks | `gateway/src/cluster_records/counted_time.rs`; `set_client/src/peer_clocks.rs` |
+| The thresholds of the reserve | Disk format | `disk_types/src/reserve.rs`, which lacked one |
+| Thresholds of admission, hints, placement, scheduling and request order; format version numbers | Design pages | Already beside their constants |
+| About 200 fixed defects of 0.2.0 to 0.4.0 | Changelog | Removed. `journal/bugs` and the history have them |
+
+## False statements
+
+Metric names were compared with the source, numbers with the constants, and options with `--help`. The quick start and about 40 rights, limits and error codes were tried on a local cluster, and the tests
+of the procedures were run. Behaviour under faults was only compared with the module documentation.
+
+| The manual said | In fact |
+|---|---|
+| Status is `degraded` while spares are suspended | It says `needs attention`, and exits with 0. A script would not have noticed |
+| A key with a prefix may read every setting but lifecycle rules, tags and CORS rules | Notification and replication rules get 403 too |
+| Notifications and replication stood under "Not supported", and their rights were missing | Both work, with `configure` and `read` |
+| A key's record logs 32 evictions | 512 |
+| The table of workers was complete | It lacked at least 5. Monitoring now groups the main ones by what is late when they fail |
+| A node stays within `memory.budget`, apart from hints | Replication takes up to 2 GiB for each remote outside it |
+| Below 16,384 open files, a node lowers connections and permits | It lowers each only if that does not fit. With 160 permits, that begins at 18,432 |
