@@ -105,6 +105,8 @@ block ends the probe. The gateway compares only the disks of one set, and only a
 
 Each figure is one run on a busy machine. Create took 1.7 to 2.8 s instead of 0.8 s at the median, and up to 4.4 s.
 
+In one run of `bench scenario placement-slow-sets`, the other sets now reach 97% instead of 92%, and no master fails, where up to 3 did. Other changes of this release share in that.
+
 **What failed.** The first probe wrote a new file for each block. With 3% stragglers among new files, a fifth of the disks met one, and 4 of 36 sets counted as slow. It also probed the
 sets of a sample one after another, and the median Create of a common start took about 6 s instead of 3 s. A second choice now probes all remaining sets at once.
 
