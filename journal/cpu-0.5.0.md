@@ -104,3 +104,27 @@ Zen 3 with TLS, 64 parts of 64 MiB in flight, one run each.
 or memory bandwidth. The other nodes and the load take 3.5 s/GB, so their 16 CPUs carry at most 4.6 GB/s, and the goal needs 5.5.
 A profile of 8 CPUs on Zen 5 showed no contended lock (`futex` 0.04 of 2.29 s/GB), and MD5 at 0.22. Only a gateway on a machine of its
 own can show whether the rest is a limit of the node.
+
+## A third measurement
+
+Zen 5, with 6 CPUs for the nodes and 13 GB per run, while the machine's other CPUs were busy. The builds ran in rotation, after the queue's pause at the start was fixed.
+
+| Ingest | MB/s | CPU s/GB | Peak RSS, MB |
+|---|---|---|---|
+| 0.4.0 | 1,667, 1,918, 1,873 | 3.38, 3.02, 2.98 | 226, 231, 221 |
+| This release | 1,556, 1,761, 1,796 | 3.54, 3.32, 3.24 | 477, 388, 355 |
+| With the commit "Admit as many parts to fast disks as their rate allows" | 1,593, 1,660, 1,666 | 3.60, 3.39, 3.34 | 815, 328, 640 |
+| MinIO | 1,209, 1,162, 1,216 | 4.83, 5.02, 4.81 | 828, 828, 833 |
+
+So ingest **is slower than in 0.4.0**, by 4 to 8% in each rotation, and that is not undone. The CPUs are as busy as before, so it is a cost per byte.
+
+**Wrong guess:** that the set's queue causes it. A disk counts as 128 MiB/s at most, so a set runs 72 parts, and each of 12 gateways had only 5 or 6 bodies for the 16 lanes of MD5.
+One profile gave 0.53 s/GB for MD5 against 0.34. But three more gave 0.37 to 0.43 against 0.33 to 0.38, and admitting more parts gained nothing. A later commit removes that change.
+
+The next suspect is memory. On saturated CPUs, gateways skip disks that seem to lag, keep hints, and may retain all 12 shards of a part. One node skipped 8 shards in a run, and RSS is 130 to 250 MB higher.
+That is not profiled apart. The scaling of one gateway was not measured again, because it needs 32 idle CPUs.
+
+## Single requests, again
+
+[Two runs](../docs/performance/metadata.md) had different worst cases beside MinIO: a GET of an object's only part (2.1 times), and a PUT into a bucket with object lock (2.4 times). Each was faster than MinIO
+in the other run, and neither repeated in a loop of its own, so nothing was changed. The admin commands were not compared with MinIO's.

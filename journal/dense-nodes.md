@@ -68,3 +68,20 @@ With the queue per set. Disks of 20 kB/s, parts of 128 KiB, and 11 clients per s
 
 Neither grows from 4 to 174 sets, but they are not within 10%: calls rise by 23% from 60 to 174, and that is not diagnosed. A set writes only one part a second here, so timers weigh much.
 Before the queue and at 14 parts a second, a part took 48 register reads, 24 inventories, 17 reads of revocations, 12 streams and 12 markers.
+
+## Targets
+
+| Row | Target | Measured | Limit, for a miss |
+|---|---|---|---|
+| Ingest beside MinIO, without and with TLS | 2 times | **1.46; 1.7** | TCP, tmpfs, the hashes and the codec [take 2.9 s/GB](cpu-0.5.0.md#where-the-time-goes) on Zen 3, where the goal allows 2.7. Without TLS it is also 4 to 8% slower than 0.4.0 |
+| Reads, without and with TLS | 2 times | **1.5**; 2.0 in two runs and **1.6** in another | Without TLS, those stages take the whole allowance of 1.0 s/GB |
+| One gateway, 16 CPUs over 4 | 3.4 times | **1.9**, with an earlier build | The other nodes and the load [carry at most 4.6 GB/s](cpu-0.5.0.md#one-gateway) on that machine, and the goal needs 5.5 |
+| 60 capped disks: ingest; threads | 95%; under 400 | 100%; 219, and 351 with all disks hung | |
+| Memory bound | 16 GiB, held under stalls | 16 GiB; 6.1 GB with all disks hung | |
+| Calls and CPU time per part, from 4 to 174 sets | Within 10% | **215 to 192 calls; 85 to 33 ms**, before the calls of a part were merged | Neither grows. The [runs above](#cost-per-part) are dominated by timers |
+| An idle node | 30 ms | 29 ms | |
+| One CLI with frames, of a master | 0.5 | **0.44** | [Six durable steps](frames.md#what-stands-in-the-way) with 10 requests in flight |
+| Many clients with frames | 55% | **45%** with 64 in flight; 55 to 58% with 256 | The log and the registers take 30% of a disk with 64 |
+| Memory per object | None | Bounded, **except** for repairs that keep failing, a drain's list, and watches up to the kernel's limit | [What remains](many-objects.md#what-remains) |
+| 560,000 objects on one set | Run, and timed at a tenth too | Status and repair are [flat and linear](many-objects.md#results). **Restart and listing** are timed only at 56,000 | The run's time limit |
+| Every operation beside MinIO | The worst gap fixed | The median takes 0.46 to 0.49 of its time | No gap repeated |

@@ -46,10 +46,45 @@ On idle cores one CLI went from 59 to 74 MB/s by the registers' turn, beside 158
 Merged with the queue per set and the new size of groups, on idle cores: 42% with N = 64, 50% with N = 256, and 88.6% for `healthy`. One CLI had 71 MB/s twice, which is 0.54 and 0.52 of a master,
 but only because the master fell to 132 and 138 MB/s. That fall is not bisected.
 
+## Fewer steps
+
+A step waits for the ninth of 12 unsynchronized cycles of the disks, and a frame had nine steps, not eight. Three are gone. They were measured only together.
+
+| Step | Change |
+|---|---|
+| The repeated prepare phase before the publication. It writes nothing, but waited for the registers' turn | A hard disk answers a ballot that it has already promised from its durable state |
+| The prepare phase that begins the epoch | Complete continues the round of Create, after such a repeated prepare phase. That needs the same gateway. Other changes do not, because it can turn a definite failure into an unknown outcome |
+| The manifest | With up to 16 parts it is sent while the epoch begins, for one more inventory. It counts if the epoch's own inventory finds the same parts committed on the same members |
+
+One run each. The first column is a release build and the others are debug builds. The last also has the disks' single journal write, and the newer rules for hints.
+
+| | Before | With the three | Merged |
+|---|---|---|---|
+| One CLI with 200 frames, MB/s; of a master | 76; 0.39 | 83; 0.43 | 88; 0.44 |
+| N = 64, of the roofline | 40% | 45% | 45% |
+| N = 256 | 57% | 58% | 55% |
+| Its frames with 11 holders; with 9 or 10 | 31; 0 | 8; 16 | 0; 0 |
+
+**Wrong guess:** that a third fewer steps give a third more. With 256 frames the disks are busy anyway, and with fewer each cycle only gets longer.
+
+Promises could stay in memory, which would remove the prepare phase of Create too. It was not built: after a power loss of the whole set, it would be safe only if every accept request
+were fenced by start numbers, and that changes the protocol that the models check.
+
 ## What stands in the way
 
-A cycle costs about 60 ms besides its shards: two writes of the log, one of the registers, and the way back. A step waits for the ninth of 12 unsynchronized cycles, so a frame takes
-about 15 of them, and 64 frames put only 35 ms of shards into each. The remedies are fewer steps, which changes the protocol (Create's prepare phase, or the markers of a part), or registers on an SSD.
+Milliseconds in each second of a real-time disk, in the merged build:
+
+| | N = 64 | N = 256 |
+|---|---|---|
+| Shards, with their seeks | 445 | 567 |
+| The XFS log | 163 | 101 |
+| The registers | 145 | 97 |
+| Manifests and inodes | 144 | 141 |
+| Idle | 97 | 90 |
+| Create; part; Complete, median at half speed | 0.4; 0.8; 0.8 s | 0.9; 2.4; 3.1 s |
+
+The log and the registers cost 300 ms with 64 frames, because each cycle visits both. The CLI has only 10 requests in flight. What remains are Create's prepare phase, the markers of a part, and registers on an SSD.
+In the last third of both runs the rate fell, from 48 to 28% and from 62 to 45%. That is not diagnosed, so longer runs may be lower.
 
 Checkpoints were measured on a nearly empty database. With 575,000 keys their pages are scattered, and will cost more.
 

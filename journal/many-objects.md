@@ -55,8 +55,8 @@ The run with the listing and the restart reached its time limit of 15 minutes ju
 ## What remains
 
 - Repair takes 0.7 ms per object on a blank disk, and 1.7 ms after an outage. That difference is not diagnosed. The refilling node spends 2 ms of CPU time on each object, in a flat profile:
-  about 35 calls, 24 of them to record the holder.
-- Peak RSS is 120 to 140 MB higher with ten times the objects. Watches explain about 15 MB, and the rest is not attributed.
+  by reading, it makes about 35 calls, 24 of them to record the holder.
+- Peak RSS is 120 to 140 MB higher with ten times the objects. Watches explain about 15 MB by calculation, and the rest is not attributed.
 - Tasks whose repair fails do not stop a pass, because they may never succeed. A full disk that lacks 560,000 objects would keep 400 MB of them.
 - A drain keeps about 100 bytes for each upload of its source, by reading.
 - The pass after a start reads a directory, a manifest and an inode for each object. On a cold hard disk that may take hours for 560,000, during which the disk is no holder. It was not measured.
