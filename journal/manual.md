@@ -29,9 +29,9 @@ The rule for a number: it stays if a user can observe it or must plan for it. Ot
 | Users and operators | 24,876 | 23,751 |
 | Design, with the architecture | 16,816 | 11,031 |
 | Testing and benchmarking | 1,766 | 1,742 |
-| Measurements | 4,032 | 4,444 |
-| All of `docs/` | 47,490 | 40,968 |
-| `CHANGELOG.md` | 8,800 | 2,414 |
+| Measurements | 4,032 | 4,682 |
+| All of `docs/` | 47,490 | 41,206 |
+| `CHANGELOG.md` | 8,800 | 2,468 |
 
 The counts are from `wc -w`, so they include code blocks and the bars of tables.
 
