@@ -1,6 +1,7 @@
 //! The seeds that every test run simulates.
 
 use std::ops::Range;
+use std::sync::Once;
 
 use barrow_simulation::{
     Batch, SURVIVOR_SEEDS, get_undecided_search_count, list_branches_by_hit_count, run_seed,
@@ -26,9 +27,22 @@ fn check_seeds(seeds: Range<u64>) {
     );
 }
 
+fn check_survivor_seeds_once() {
+    static RUN: Once = Once::new();
+    RUN.call_once(|| check_seeds(SURVIVOR_SEEDS));
+}
+
+fn check_repetition_once() {
+    static RUN: Once = Once::new();
+    let run_seeds = || -> Vec<_> {
+        (1000..1024).into_par_iter().map(|seed| run_seed(seed).expect("the seed failed")).collect()
+    };
+    RUN.call_once(|| assert_eq!(run_seeds(), run_seeds()));
+}
+
 #[test]
 fn eight_survivors_serve_every_object() {
-    check_seeds(SURVIVOR_SEEDS);
+    check_survivor_seeds_once();
 }
 
 #[test]
@@ -37,6 +51,9 @@ fn seeds_keep_every_promise_and_reach_every_rare_branch() {
     loop {
         let end = seeds.end;
         check_seeds(seeds);
+        // The other tests reach branches too. Their timing must not decide which seeds are added.
+        check_survivor_seeds_once();
+        check_repetition_once();
         let unreached =
             list_branches_by_hit_count().into_iter().filter(|it| it.get_hit_count() == 0);
         let unreached: Vec<_> = unreached.map(|it| (it.location, it.description)).collect();
@@ -50,8 +67,5 @@ fn seeds_keep_every_promise_and_reach_every_rare_branch() {
 
 #[test]
 fn seed_repeats_exactly() {
-    let run_seeds = || -> Vec<_> {
-        (1000..1024).into_par_iter().map(|seed| run_seed(seed).expect("the seed failed")).collect()
-    };
-    assert_eq!(run_seeds(), run_seeds());
+    check_repetition_once();
 }
