@@ -115,7 +115,7 @@ pub async fn upgrade_nodes(world: &World, window: Duration) -> Result<()> {
 }
 
 fn check_write_versions(world: &World, expected: u16) -> Result<()> {
-    for &node in world.list_installed_nodes() {
+    for &node in world.list_installed_nodes().iter().filter(|&&node| !world.is_destroyed(node)) {
         let actual = world.get_endpoint(node).node.cluster.versions.get_write_version();
         ensure!(actual == expected, "node {} writes version {actual}, expected {expected}", node.0);
     }
