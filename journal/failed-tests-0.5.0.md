@@ -18,4 +18,14 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `new_keys_leave_a_full_home` | It failed 2 of 6 runs on an empty tmpfs, and none on one that was 14% full. PutObject leaves a set that has 5% less free space than another, so the home never filled. The last key then stayed whenever the other set had a late disk | Its cluster has `placement.sample_count = 1`, so the home does fill. Three other set-ups that need a key on its home first store it inline, which pins it. The assertions are unchanged |
 | `test_set_whose_disks_are_opening_is_not_reported_as_lost`, a third time | `admin status --json` ran before any node listened. The test expected no output then, but the command prints a report without nodes | It skips that report |
 | `stopping_gateway_delivers_its_hints_first` | The gateway stopped 15 ms after the disk's errors had ended, while that disk was still out of service. The set-up had waited for any delivered hint, and one had presumably gone to a late disk during the upload | The set-up waits for a delivery to that disk. The assertion is unchanged |
-| `admin_commands_report_each_level_of_health_over_tls` | It failed in 5 of 5 runs after the health check began to count the replies of the last 250 ms instead of probing. It expected the refusal at once after a kill | It waits for the same refusal. `peer_that_starts_during_a_probe_counts_as_reachable` waits for those 250 ms, or it could pass without a probe |
+| `admin_commands_report_each_level_of_health_over_tls` | It failed in 5 of 5 runs after the health check began to count the replies of the last 250 ms instead of probing. It expected the refusal at once after a kill | It sends its one request 500 ms after the kill. A first version polled for the refusal, which a review found too loose. `peer_that_starts_during_a_probe_counts_as_reachable` waits for those 250 ms, or it could pass without a probe |
+| `slow_quorum_disk_limits_the_bodies_in_flight`, and its twin for copies | 9 to 11 bodies instead of 8, in about half of the runs on a saturated machine. A set's queue took the last of several reports that arrived out of order | Product: it keeps the longest delay. The tests are unchanged. They count permits, which a starved node holds for longer, so the twin still failed 2 of 10 runs with 10 clusters on 2 cores |
+| All 7 tests with relays, and 6 others | **Not confirmed.** They failed in one run with 32 tests at a time at a load average of 550, whose output was lost. Each has since passed at least 4 times at load averages of 100 to 700. One thread relays all traffic of such a cluster | None |
+
+## How they were found
+
+Repeating found more than reading. Reading about half of the cluster tests and most of the Python tests found only further set-ups that depended on PutObject's placement.
+Each cluster test ran in its own process, in random order, and kept its nodes' logs if it failed. It used an empty tmpfs, because placement depends on the free space of the
+file system, and a fresh machine differs in that from one that is in use.
+
+`scripts/test` now repeats the output of failed Rust tests at its end, and runs the model checks and the scheduled simulations at the lowest priority.

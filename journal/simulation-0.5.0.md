@@ -64,6 +64,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 3100124 | A dead disk kept its member for ever, because an open upload might need it | The simulation was wrong. A fault had prevented the abort of an upload with an unacknowledged part in the format of 0.2.0, which no node can tell from a part that has lost shards | It repeats exactly those aborts after the faults. That replaces the abort of all uploads for seed 2000001013 |
 | 3100734 | 3 bodies started on a busy set, instead of 2 | The check measured the disks' rate with one tiny part, which no longer resets their window. By reading | It sends 3 parts. Its limit is unchanged |
 | 2000100154 | An access key expired early | **A defect.** A node that had just started created the key before it knew of an added set, and so missed that set's later counted time | The creation refreshes the map first. A scheduled test fails without that |
+| 2000100282 | ListParts omitted a part that had 8 shards | The check was wrong. All 12 members had lost state within 6 s. The 8 shards were those of an earlier attempt with equal content, which the lost attempt had replaced | It counts only attempts from the last acknowledged one on. The seed then passes |
+| 132 | A node never wrote the newest version | The check was wrong. That node had been destroyed just after its start | It omits destroyed nodes. The seed then passes |
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -76,6 +78,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 4c077a2e, with the disk scheduler | 684 | 3 |
 | About a34b4a81, with the queue, lagging disks, findings and replication | 633 | 2 |
 | a7d4986e | 1,000 | 2 |
+| About 741d7327, all with moves | 300 | 2 |
+| About d55b2574 | 351 | 0 |
 
 ## Left
 

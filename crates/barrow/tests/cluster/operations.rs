@@ -71,12 +71,10 @@ async fn admin_commands_report_each_level_of_health_over_tls() -> Result<()> {
     let health_request = Request::new(Method::GET, "/_barrow/health");
     cluster.create_node_client(3).send(&health_request).await?;
     cluster.kill_node(2).await?;
-    // The last reply of node 2 counts for 250 ms.
-    wait_until("the health check fails", || async {
-        let error = cluster.create_node_client(3).send(&health_request).await.err();
-        Ok(error.inspect(|error| assert_eq!(error.get_code(), "ServiceUnavailable")).is_some())
-    })
-    .await?;
+    // The last reply of node 2 counts for 250 ms after node 3 has read it.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let error = cluster.create_node_client(3).send(&health_request).await.unwrap_err();
+    assert_eq!(error.get_code(), "ServiceUnavailable");
     cluster.kill_node(3).await?;
     wait_for_output(&cluster, "admin status --json", 2, r#""health": "unknown""#).await
 }

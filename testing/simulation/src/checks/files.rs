@@ -8,7 +8,7 @@ use barrow_erasure::{PartLayout, STORED_BLOCK_SIZE};
 use barrow_gateway::ListedPart;
 use barrow_types::encoding::Versioned;
 use barrow_types::{
-    Manifest, ManifestHash, MemberSet, PartInfo, PartNumber, READ_QUORUM, UploadRef,
+    Manifest, ManifestHash, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, UploadRef,
 };
 use tokio::time::Instant;
 
@@ -31,12 +31,19 @@ pub fn find_durable_holders(
     MemberSet::ALL.iter().filter(is_holder).collect()
 }
 
-/// Returns the most drives that now have a shard of one and the same attempt of `part`.
-pub fn count_shards(set: &DriveSet, upload: UploadRef, part: &ListedPart) -> usize {
+/// Returns the most drives that now have a shard of one and the same attempt of `part`. Attempts before
+/// `min_version` do not count.
+pub fn count_shards(
+    set: &DriveSet,
+    upload: UploadRef,
+    part: &ListedPart,
+    min_version: Option<PartVersion>,
+) -> usize {
     let mut paths: BTreeSet<_> =
         set.drives.iter().flat_map(|it| it.list_files().into_keys()).collect();
     paths.retain(|path| {
         parse_shard_path(upload, path)
+            .filter(|shard| Some(shard.version) >= min_version)
             .is_some_and(|shard| (shard.number, shard.md5) == (part.number, part.md5))
     });
     paths.iter().map(|path| set.find_copies(path).len()).max().unwrap_or(0)

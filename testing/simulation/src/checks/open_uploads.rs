@@ -67,7 +67,7 @@ async fn abort_if_repaired(workload: &Workload<'_>, key: &Key, id: UploadId) -> 
     let upload = UploadRef::new(&key.name, id);
     for part in resume_upload(workload, key, id).await? {
         // Nothing reads the blocks of an open upload, so its damage may stay unnoticed.
-        let count = count_shards(set, upload, &part);
+        let count = count_shards(set, upload, &part, None);
         let damaged_count = set.find_damages(workload.world.start).len();
         ensure!(count + damaged_count >= READ_QUORUM, "ListParts shows a part with {count} shards");
         if (READ_QUORUM..SET_SIZE - damaged_count).contains(&count) {

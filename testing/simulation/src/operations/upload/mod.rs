@@ -8,6 +8,8 @@ pub mod races;
 pub mod replacements;
 pub mod resumption;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -15,8 +17,8 @@ use barrow_gateway::{CompleteRequest, ListedPart};
 use barrow_linearizability::Tick;
 use barrow_protocol::StoreError;
 use barrow_types::{
-    ObjectLock, PartNumber, READ_QUORUM, SET_SIZE, Timestamp, UploadId, UploadRef, WRITE_QUORUM,
-    mark_rare_branch,
+    ObjectLock, PartNumber, PartVersion, READ_QUORUM, SET_SIZE, Timestamp, UploadId, UploadRef,
+    WRITE_QUORUM, mark_rare_branch,
 };
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
@@ -39,6 +41,8 @@ pub struct Upload<'a> {
     start_tick: Tick,
     /// A presigned request states no signing time.
     is_presigned: bool,
+    /// The latest acknowledged attempt of each part. It replaces earlier ones, also of equal content.
+    acknowledged_versions: RefCell<BTreeMap<PartNumber, PartVersion>>,
 }
 
 /// Runs an upload without races, and returns whether it was published.
@@ -100,7 +104,17 @@ impl<'a> Upload<'a> {
             mark_rare_branch!("an upload is placed on another set than its home");
         }
         let set = workload.world.find_set(&key.name, id);
-        Ok(Some(Self { workload, key, set, id, start, start_tick, is_presigned }))
+        let acknowledged_versions = RefCell::default();
+        Ok(Some(Self {
+            workload,
+            key,
+            set,
+            id,
+            start,
+            start_tick,
+            is_presigned,
+            acknowledged_versions,
+        }))
     }
 
     /// Returns an upload and its parts, if all were acknowledged.
@@ -158,7 +172,9 @@ impl<'a> Upload<'a> {
         });
         let reply = reply.await;
         tracing::info!(%id, number, md5 = ?payload.md5[..2], is_valid, ?reply, "part");
-        reply.result?;
+        let version = reply.result?;
+        let mut versions = self.acknowledged_versions.borrow_mut();
+        versions.entry(number).and_modify(|it| *it = version.max(*it)).or_insert(version);
         contents.record_acknowledgement(&self.key.name, &payload, Some((id, number)), false);
         Ok(())
     }
@@ -180,8 +196,9 @@ impl<'a> Upload<'a> {
         let Some(listed) = self.accept_result(reply.result)? else { return Ok(()) };
         ensure!(listed.iter().all(|it| it.number as usize <= parts.len()), "a part was never sent");
         for expected in build_part_list(parts).into_iter().filter(|part| !listed.contains(part)) {
+            let version = self.acknowledged_versions.borrow().get(&expected.number).copied();
             let shard_count =
-                count_shards(self.set, UploadRef::new(&self.key.name, self.id), &expected)
+                count_shards(self.set, UploadRef::new(&self.key.name, self.id), &expected, version)
                     .saturating_sub(self.set.find_state_losses(start).len());
             let actual = listed.iter().find(|part| part.number == expected.number);
             let is_excused = match actual {
