@@ -222,3 +222,7 @@ A third of the sets have a disk on the lost machine, so they cannot have 12 hold
 
 0.2 to 0.3% of the attempts got `RequestTimeout`, as in the earlier runs. We first blamed the slow links. But 504 of 507 were from the fast clients, nearly all in the first 35 s, when
 32,000 bodies enter the sockets at once. We suspect that the tunnels or the kernel drop packets then, and have not confirmed it. Every retry succeeded.
+
+## Restarts and the recovery under load, again
+
+The question: changes of the stop, of repair beside hints and of lagging disks followed the first runs, and were measured on one set only. Do stops end sooner, and does the site recover under load?
