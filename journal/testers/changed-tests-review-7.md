@@ -1,6 +1,6 @@
 # Review of the changed tests, a7d4986e to 48251576
 
-This review is independent of the changes, and is by reading only: no test was run, and none of the steps below is applied.
+This review is independent of the changes, and is by reading only: no test was run, and none of the steps below was applied by the review.
 It also covers the scripts from earlier releases that were [adapted to 0.5.0](../reset-and-salvage.md#the-testers-scripts), and those of [replication](../replication.md).
 
 No test of the repository was deleted, ignored or skipped, and two were renamed. No written seed changed.
