@@ -81,6 +81,24 @@ In the slow run of `degraded-peak` below, one disk had a few hints from the star
 empty: each deferred shard made another Complete wait. Parts then had only 9 streams and waited for every straggler, and the last masters had 9 holders, because their newest hints were not offered yet.
 A disk now asks for deferral only while its awaited hints take 0.5 s. The figures above predate that.
 
+With that minimum, shorter windows gave 81%; 2, 9, 11 and, beside a dead disk, 71%; 10, 14, 0. `degraded-peak` gave 93, 93, 92%, with a Complete p99 of 0.5, 1.2, 5.6 s.
+
+### Hard disks may have lost goodput
+
+All cases above have capped disks. The final build then ran once on a new 32-core machine, four cases at a time and without a warm-up. Its vCPUs waited for their host for 860 s in
+207 s, and no earlier build ran beside it. `degraded-peak` shows that the machine distorted the figures, but not by how much for the others.
+
+| Case | Result | Earlier, in other runs | Target |
+|---|---|---|---|
+| `steady.py --variant moving-slow --window 100` | **69 and 72%**; 10, 16 and 6 masters with 9, 10 and 11 holders; Complete's median 9 and 13 s | 82% in such a window, and 84 to 88% in one of 50 s; 6, 16, 7 | 82%; 11 or 12 |
+| `degraded-peak` | 75 and 53% | 93, 93, 92% with the same code | 95% |
+| `moving_fault.py` | 83%; 3, 2 and 3 masters with 10, 11 and 12 holders; Complete 8 s | 79 to 86%; 10 to 12 s | 88%; 5 s |
+| `brief_stalls.py` | 85%; Complete 9 s. A busy machine gave 89% and 6 s | 87 to 92% | 93% |
+| A disk returns after 40 s | 12 holders within 111 s | The same | 120 s |
+
+So deferral is not shown to help on hard disks, and may cost 10 points there. An awaited hint waits for a group commit, which the model omits. The next step is to alternate this build with
+d55b2574's parent on `moving-slow`. If the loss is real, shorten `MIN_OPTIONAL_HINT_WAIT`: the model gives 90% at 2 s, with a fifth of the masters at 9 holders.
+
 ## Smaller causes
 
 | Case | Cause | Change | Result |
