@@ -226,3 +226,32 @@ A third of the sets have a disk on the lost machine, so they cannot have 12 hold
 ## Restarts and the recovery under load, again
 
 The question: changes of the stop, of repair beside hints and of lagging disks followed the first runs, and were measured on one set only. Do stops end sooner, and does the site recover under load?
+
+The build is 48251576. The experiments and the times of their faults are the same, and `s3.min_body_rate` is scaled.
+
+| `dense-restart` | Before | Now | Target |
+|---|---|---|---|
+| Goodput | 84.6% | 85.5% | 85% |
+| Masters with 12, 11, 10 and 9 holders | 75.5, 20.4, 3.7, 0.4% | 84.4, 14.7, 0.8, 0.05% | 95% with 11 or 12 |
+| p99 time per GB over the median | 1.45 | 1.32 | 1.3 |
+| Hints that a gateway holds; calls for each part | 19.5 MB; 168 | 7.3 MB; 84 | |
+| A stop | 60, 60, 60 s | 35, 37, 40 s | |
+| `can-stop` | 7, 18, 28, 93 s | 5, 53, 160 s | |
+
+No master of 6,173 failed. The targets are met, but **only two nodes restarted under the full load**, because `can-stop` now waits longer. It needs all 58 sets of a node to have no open upload with exactly
+9 live holders at one moment, and with a stall in every set that is rare. A faster restart would lower the goodput, so the figure does not show what 36 restarts in a row would cost.
+
+| `dense-operations` | Before | Now |
+|---|---|---|
+| Failed masters, all in the power loss | 746 | 805 |
+| Masters with 12, 11, 10 and 9 holders | 14, 40, 35, 12% | 32, 51, 14, 3% |
+| Evicted hints | 37% | 5% |
+| Goodput while 58 spares refill | 68 to 73% | 72 to 76% |
+| Rate of that refill, of a disk | 39% | **11%** |
+| Goodput from second 290 to 350, without a fault | 68 to 74% | 68 to 72% |
+| Holders to restore in that time | 3,225 to 4,173 | 2,811 to 3,053 |
+| All objects have 12 holders | Second 431 | Second 420 |
+
+All 6,397 completed masters read back exactly. Holders are much better, but **a saturated site still does not work off its repair backlog** within the run, and stays at 70%. Every set then has disks to
+repair, and a rebuilt shard costs 9 transfers. Our guess of a loop explained the holders, and not the goodput. The spares refill more slowly than before, which is not diagnosed.
+From second 349 to 386, status again said wrongly that repair cannot finish.
