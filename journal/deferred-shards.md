@@ -126,3 +126,16 @@ d55b2574's parent on `moving-slow`. If the loss is real, shorten `MIN_OPTIONAL_H
 
 - The unit tests of offers moved to `offers/tests.rs`, and follow the new order and limits. The assertion that a slow disk expects no hints is gone with that rule.
   `hints_that_a_slow_disk_has_no_capacity_for_do_not_block_its_repair`, which checks its purpose, is unchanged.
+
+## On a quiet machine, before and after
+
+The low figures of `moving-slow` were the machine's. Three alternating runs of eb52a40a and 48251576 had three cases at a time on 10 cores each, two of them `steady.py --variant moving-slow --window 50 --verify-timeout 5`.
+That timeout verified only 2 or 3 of a run's 9 or 10 masters. No master failed. The later build has other changes besides deferral.
+
+| | Before | After |
+|---|---|---|
+| `moving-slow`, % of the roofline | 85.0, 88.8, 87.5, 86.8, 91.8, 86.1 | 87.9, 88.0, 85.3, 87.8, 86.6, 87.4 |
+| Its masters with 9, 10 and 11 holders | 13, 32, 13 | 3, 36, 16 |
+| Its slowest Complete | 7 to 12 s | 12 to 17 s |
+| `degraded-peak`, % of the roofline | 86.5, 86.9, 86.4 | 93.2, 95.3, 96.0 |
+| Its slowest Complete | 1.6, 8.2, 4.3 s | 4.8, 4.2, 2.2 s |

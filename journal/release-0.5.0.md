@@ -26,14 +26,14 @@ Three alternating runs of 330f5a2e and a5ad20e3, on an otherwise idle machine wi
 | `long` | 85.1, 75.0, 80.9 | 92.4, 93.4, 93.4 | 95 to 96 | 94 |
 | `degraded` | 64.8, 60.9, 65.9 | 75.9, 75.0, 75.5 | 77 to 79 | 77 |
 | Its readers | 13.2, 20.1, 14.3 | 11.8, 12.0, 11.9 | 12.6 to 13.5 | 13 |
-| `moving-slow` | 62.9, 62.6, 67.9 | 88.2, 83.8, 83.8 | See below | 82 |
-| `run.py --profile degraded-peak --permits 0` | 88.2, 94.6, 92.8 | 90.0, 85.5, 94.0 | 92 to 93 | 95 |
+| `moving-slow` | 62.9, 62.6, 67.9 | 88.2, 83.8, 83.8 | 85 to 88 | 82 |
+| `run.py --profile degraded-peak --permits 0` | 88.2, 94.6, 92.8 | 90.0, 85.5, 94.0 | 93 to 96 | 95 |
 
 ## What comes first
 
 | Case | Measurement | Lead |
 |---|---|---|
-| `moving-slow` since deferral | 69 and 72% in two runs on a noisy machine, against 84 to 88% before | [deferred-shards.md](deferred-shards.md) |
+| `moving-slow` | Most masters have 10 holders, and since deferral the slowest Complete takes 12 to 17 s instead of 7 to 12 | [deferred-shards.md](deferred-shards.md) |
 | A saturated site with a repair backlog | It stays at 70%, the backlog does not shrink, and spares refill at 11% instead of 39% | Not diagnosed |
 | A rolling restart at saturation | `can-stop` waits up to 160 s for each node | It needs all 58 sets of a node to agree at one moment |
 | Ingest on fast disks | 4 to 8% below 0.4.0, and a new cluster's first 2.4 GB take a quarter longer | Complete is slower. Shards may be skipped on saturated CPUs |
