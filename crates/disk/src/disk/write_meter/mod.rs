@@ -33,8 +33,10 @@ struct Shard {
     remaining_bytes: u64,
     /// The bytes that the writer has accepted, and that `remaining_bytes` still includes.
     buffered_bytes: u64,
-    /// The bytes of later shards that became durable first.
+    /// The bytes of later shards that became durable first, although this one was waiting before them.
     overtaking_bytes: u64,
+    /// The start and the duration of the longest wait that has ended, which is that for the write.
+    longest_wait: Option<(Instant, Duration)>,
     waits_for_disk: bool,
     /// See [`MeteredShard::expedite_shard`].
     is_expedited: bool,
@@ -141,6 +143,7 @@ impl WriteMeter {
             remaining_bytes: compute_file_size(length),
             buffered_bytes: 0,
             overtaking_bytes: 0,
+            longest_wait: None,
             waits_for_disk: false,
             is_expedited: false,
         });
@@ -150,8 +153,12 @@ impl WriteMeter {
     fn set_waiting(&mut self, id: u64, waits_for_disk: bool, now: Instant) {
         self.advance_time(now);
         let index = self.find_index(id);
-        self.shards[index].waits_for_disk = waits_for_disk;
-        self.shards[index].active_at = now;
+        let shard = &mut self.shards[index];
+        let duration = now - shard.active_at;
+        if !waits_for_disk && shard.longest_wait.is_none_or(|(_, longest)| duration >= longest) {
+            shard.longest_wait = Some((shard.active_at, duration));
+        }
+        (shard.waits_for_disk, shard.active_at) = (waits_for_disk, now);
     }
 
     fn record_append(&mut self, id: u64, size: u64, now: Instant) {
@@ -171,12 +178,17 @@ impl WriteMeter {
             self.last_rate_limit = self.compute_rate_limit().or(self.last_rate_limit);
         }
         let index = self.find_index(id);
-        let Shard { remaining_bytes: size, is_expedited, .. } = self.shards.remove(index);
+        let Shard { remaining_bytes: size, is_expedited, longest_wait, .. } =
+            self.shards.remove(index);
         if is_durable {
             self.record_sample(size, now);
         }
         if is_durable && !is_expedited {
-            let earlier = self.shards[..index].iter_mut().filter(|shard| shard.waits_for_disk);
+            // An idle disk starts the shards of a burst in the order in which their bytes arrive.
+            let ready_at = longest_wait.map_or(now, |(started_at, _)| started_at);
+            let is_overtaken =
+                |shard: &&mut Shard| shard.waits_for_disk && shard.active_at <= ready_at;
+            let earlier = self.shards[..index].iter_mut().filter(is_overtaken);
             earlier.for_each(|shard| shard.overtaking_bytes += size);
         }
     }

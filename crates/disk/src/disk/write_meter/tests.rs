@@ -127,6 +127,22 @@ fn stragglers_and_idle_time_do_not_count() {
 }
 
 #[test]
+fn shard_whose_bytes_arrive_after_those_of_later_ones_is_no_straggler() {
+    let Fixture { mut meter, mut now, .. } = Fixture::new();
+    let ids = [(); 3].map(|()| meter.add_shard(LENGTH, now));
+    for id in ids.into_iter().rev() {
+        now += Duration::from_millis(1);
+        meter.set_waiting(id, true, now);
+    }
+    for id in [ids[2], ids[1]] {
+        now += Duration::from_secs(1);
+        meter.set_waiting(id, false, now);
+        meter.remove_shard(id, true, now);
+    }
+    assert!(meter.compute_estimate(now).delay > Duration::from_millis(900));
+}
+
+#[test]
 fn shard_of_a_slow_client_counts_only_at_first() {
     let mut fixture = Fixture::new();
     fixture.meter.add_shard(LENGTH, fixture.now);
