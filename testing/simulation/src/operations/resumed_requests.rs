@@ -36,7 +36,8 @@ pub async fn overtake_interrupted_deletion(workload: &Workload<'_>, key: &Key) -
         let request = Disruption::Delay(MIN_INTERRUPTION + WRITE_DURATION);
         let delay = Disruptions { request, ..Default::default() };
         let rules = &world.network.rules;
-        let rule = rules.add_rule(move |message| (message.sender == node).then_some(delay));
+        let rule =
+            rules.add_overriding_rule(move |message| (message.sender == node).then_some(delay));
         tracing::info!(node = node.0, "a gateway is cut off during a deletion");
         sleep(MIN_INTERRUPTION).await;
         rules.remove_rule(rule);

@@ -86,6 +86,9 @@ pub struct Disruptions {
     pub reply: Disruption,
 }
 
+/// The matching rule with the lowest id applies, and overriding rules have ids below this.
+const FIRST_ORDINARY_RULE_ID: usize = usize::MAX / 2;
+
 type Rule = Box<dyn Fn(&Message) -> Option<Disruptions> + Send>;
 
 pub struct MessageRules {
@@ -117,8 +120,8 @@ impl MessageRules {
         Self { random, state: Mutex::default() }
     }
 
-    /// Applies `rule` to each message when it arrives, and returns the rule's id.
-    pub fn add_rule(
+    /// Like [`Self::add_rule`], for a check that depends on its rule. No other kind of rule can hide it.
+    pub fn add_overriding_rule(
         &self,
         rule: impl Fn(&Message) -> Option<Disruptions> + Send + 'static,
     ) -> usize {
@@ -126,6 +129,18 @@ impl MessageRules {
         *last_rule_id += 1;
         rules.insert(*last_rule_id, Box::new(rule));
         *last_rule_id
+    }
+
+    /// Applies `rule` to each message when it arrives, unless an earlier rule matches, and returns its id.
+    pub fn add_rule(
+        &self,
+        rule: impl Fn(&Message) -> Option<Disruptions> + Send + 'static,
+    ) -> usize {
+        let State { rules, last_rule_id, .. } = &mut *self.state.lock();
+        *last_rule_id += 1;
+        let id = FIRST_ORDINARY_RULE_ID + *last_rule_id;
+        rules.insert(id, Box::new(rule));
+        id
     }
 
     /// Applies `request` to the messages that `is_selected`, for a random `share` of the methods.
