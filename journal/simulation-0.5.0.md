@@ -66,6 +66,8 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 2000100154 | An access key expired early | **A defect.** A node that had just started created the key before it knew of an added set, and so missed that set's later counted time | The creation refreshes the map first. A scheduled test fails without that |
 | 2000100282 | ListParts omitted a part that had 8 shards | The check was wrong. All 12 members had lost state within 6 s. The 8 shards were those of an earlier attempt with equal content, which the lost attempt had replaced | It counts only attempts from the last acknowledged one on. The seed then passes |
 | 132 | A node never wrote the newest version | The check was wrong. That node had been destroyed just after its start | It omits destroyed nodes. The seed then passes |
+| 1000000135 | An interrupted deletion removed a later object | The simulation was wrong. The first matching network rule applies, and an expansion's short delay hid the one that cuts the gateway off. The deletion was therefore concurrent | That rule overrides all others. The seed then passes |
+| 5100289 | A file remained in `tmp/` of a disk that had failed many operations | **Open.** By reading, a job of a closed opening created it after the next opening had emptied the directory, and then failed to remove it. The next opening would | None |
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -80,8 +82,10 @@ The numbers only identify the runs. They do not repeat at another commit.
 | a7d4986e | 1,000 | 2 |
 | About 741d7327, all with moves | 300 | 2 |
 | About d55b2574 | 351 | 0 |
+| 07bd661f | 1,400 | 1 |
 
 ## Left
 
-- That is far fewer than the few thousand seeds that these changes need. About 1 seed in 180 failed, each time but once for a new cause, so more causes are likely.
-- "A null version is replaced between the two reads of a lookup" had 7, 2, 1 and 0 hits in the four batches with coverage. It is the mark most likely to make CI run extra seeds.
+- The last 3,051 fresh seeds had 5 failures, and about 1,500 seeds of CI had 2. Each had a new cause, so more are likely.
+  At 1 in 1,000, a change that alters every schedule makes one of CI's seeds fail 4 times in 10. The result is the same on every machine, so run them before a release.
+- "A null version is replaced between the two reads of a lookup" had 7, 2, 1 and 0 hits in four batches with coverage, and 7 in 1,000 later seeds. It is the mark most likely to make CI run extra seeds.

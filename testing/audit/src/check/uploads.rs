@@ -245,9 +245,10 @@ impl Upload<'_> {
 }
 
 impl Call {
-    /// A part that learns after its commits that its upload has ended can be in the object.
+    /// A part may learn only after its commits that its upload has ended, or its bucket was deleted.
     fn may_have_written_part(&self) -> bool {
-        self.get_effect_deadline().is_some() || self.get_code() == "NoSuchUpload"
+        self.get_effect_deadline().is_some()
+            || matches!(self.get_code(), "NoSuchUpload" | "NoSuchBucket")
     }
 }
 
