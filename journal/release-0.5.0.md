@@ -44,7 +44,7 @@ Three alternating runs of 330f5a2e and a5ad20e3, on an otherwise idle machine wi
 
 - The [tests that failed once](failed-tests-0.5.0.md) and are marked as open.
 - A Complete that is refused leaves its early manifest, which salvage may take for a publication.
-- The changed estimate of a disk's delay, faf85478, is later than every measurement.
+- The changed estimate of a disk's delay, 6e6724ca, is later than every measurement.
 - The last fixes of clocks, quotas, replication and moves, and omissions in the bounded repair queue.
 - The [latest review](testers/changed-tests-review-7.md) names ten tests that have become weaker. Its points 1 and 4 are applied, and the simulation's and audit's checks have changed since.
 - Many new unit tests of admission and dense nodes were not seen failing without their change.
