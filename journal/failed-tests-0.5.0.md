@@ -22,7 +22,7 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `slow_quorum_disk_limits_the_bodies_in_flight`, and its twin for copies | 9 to 11 bodies instead of 8. The first cause was that a set's queue took the last of several reports that arrived out of order. We blamed the rest on a lack of CPU, which was wrong: a trace of the permits had 6 to 9 at a light load, and the excess always followed the second commit. An idle disk starts the two shards whose bytes arrive first. Its meter then took all earlier ones for stragglers, and omitted them from the delay | Product: the queue keeps the longest delay, and a shard is overtaken only by one that began to wait after it. The peak is 6 in 48 of 48 runs, against 7 of 16. The tests are unchanged. The effect on goodput is unmeasured |
 | `cluster_keeps_every_promise_under_faults` | The check was wrong. A Complete, a second body of its part and DeleteBucket overlapped. That body committed, Complete got `InvalidPart`, and the body then got `NoSuchBucket`, which the check took for proof that it had no effect | The check treats that answer like `NoSuchUpload`, for which it had this rule. The recorded history then passes |
 | `rotation_fails_no_request_and_ends_the_old_secret` | **Open.** It failed once like `renewal_fails_no_request_...` above, in a full run beside a build on all cores. The explanation there is doubtful, because a skipped member keeps its shard as a standby. By a second reading, 2 manifests are late for over 1 s, a restart voids 2 other receipts meanwhile, and `build_object_data` fails instead of waiting for the late ones | None. 184 runs of the two tests passed, 160 of them with 5 clusters on 2 cores |
-| `test_each_bad_disk_is_listed_with_its_path_cause_and_next_step` | **Open.** In one full run on an idle machine, the dashboard showed a stalled disk as `failing`, just after the page and `admin status` had both called it `stalled`. Status prefers `stalled`, so `is_stalled` presumably became false for a moment after the probe had failed. Not reproduced | None |
+| `test_each_bad_disk_is_listed_with_its_path_cause_and_next_step` | **Open.** In one full run on an idle machine, the dashboard showed a stalled disk as `failing`, just after the page and `admin status` had both called it `stalled`. Status prefers `stalled`, so `is_stalled` presumably became false for a moment after the probe had failed. By reading, `get_load` in `disk/src/io/queue.rs` reports a stall only while two jobs run, and restarts its age whenever any job ends. Not reproduced | None |
 | All 7 tests with relays, and 6 others | **Not confirmed.** They failed in one run with 32 tests at a time at a load average of 550, whose output was lost. Each has since passed at least 4 times at load averages of 100 to 700. One thread relays all traffic of such a cluster | None |
 
 ## How they were found
