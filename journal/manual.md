@@ -22,7 +22,7 @@ Before this work, `docs/` had 47,490 words and the changelog 8,800, against an a
 
 The rule for a number: it stays if a user can observe it or must plan for it. Otherwise it stands only beside its constant, and the design page names the module.
 
-## Result
+## Result of the first pass
 
 | Pages | Words before | After |
 |---|---|---|
@@ -67,3 +67,42 @@ of the procedures were run. Behaviour under faults was only compared with the mo
 | The table of workers was complete | It lacked at least 5. Monitoring now groups the main ones by what is late when they fail |
 | A node stays within `memory.budget`, apart from hints | Replication takes up to 2 GiB for each remote outside it |
 | Below 16,384 open files, a node lowers connections and permits | It lowers each only if that does not fit. With 160 permits, that begins at 18,432 |
+
+## The second pass
+
+The first pass concluded that the user pages repeated little. That was wrong, because it had compared them only with each other. The second pass compared each paragraph with
+`--help`, the texts of status and of errors, and the module documentation, and kept it only if a reader needs it *before* running the command.
+
+| Cut | Where it stands |
+|---|---|
+| The page of commands, and sentences that describe one option | `--help`. The local cluster's files moved to the quick start |
+| The tables of disk states, spare states, refusals of `can-stop` and causes of a stuck expansion | Status and those commands print each with its next step: `crates/barrow/src/admin/problems` |
+| The table of workers | Status names the failing one with its error. The table had 27 entries for 57 workers |
+| The table of mistyped values | The error names the value and the cause: `crates/config/src/near_misses.rs` |
+| The full list of audit fields | Each line, and `crates/s3/src/audit.rs` |
+| The fixed parts of `memory.budget` | `crates/config/src/memory.rs` |
+| The steps of a reset, damage to the register log, probes, and the rules for ids that are not unique | The module documentation |
+| Five cases that both the promises and the known issues described | The known issues, with reason and test |
+| Three definitions of the same terms | The index |
+
+Two reasons now stand only here or in a tester's report. Without `list_url_encode`, a key with a control character delays each listing of rclone 1.60 by about 40 s. And s5cmd's
+`--exit-on-error` does not keep `sync --delete` from emptying its target.
+
+### What was checked
+
+- Every metric name, in both directions, and every identifier and path in backticks, by script. All exist, and no metric lacks a row.
+- Defaults and limits against their constants.
+- On local clusters: the quick start, events, replication to a second cluster, quotas, spares, a drain, the pipeline's and the audit's commands, and 40 rights and error codes. The 30 tests
+  that run the printed procedures pass.
+- Against 0.4.0: commands, options, settings, metrics, alerts, and the JSON fields of nine reports on a healthy cluster. Only `confirm-records` is gone, and four defaults have changed.
+- Each limit that the promises have gained since 0.4.0 belongs to a planned redesign: the reset, the order of requests, counted time and the creation of buckets. P2 now admits that an
+  overlapping attempt can get a retryable error, which was a known issue before.
+
+Behaviour under faults was again only compared with the module documentation and the tests' names.
+
+| The manual said | In fact |
+|---|---|
+| Every test in the known issues is expected to fail | Four were ordinary tests that pass |
+| `needs attention` is added to the first line of status | It replaces `healthy` there |
+| A rebuild takes 32 hours, or 2.5 days beside ingest | The measured 182 and 85 MB/s give 31 hours and 2.7 days |
+| Five changes of 0.5.0 need no upgrade step | A script or procedure can depend on each: `confirm-clock` after an outage, 503 for a new bucket, a single format, 500 for a repeated request, and the new reset |
