@@ -238,8 +238,14 @@ impl DiskIo {
             drop(queue);
             let io = self.clone();
             self.0.volume.executor.spawn_job(Box::new(move || {
+                let result_count = io.get_device_errors().get_result_count();
                 job(&*io.0.volume.file_system, &|succeeded| {
-                    io.0.queue.lock().finish_job(id, succeeded, Instant::now());
+                    let (mut queue, now) = (io.0.queue.lock(), Instant::now());
+                    queue.finish_job(id, succeeded, now);
+                    // A stalled disk also finishes jobs, such as reads of cached registers.
+                    if io.get_device_errors().get_result_count() != result_count {
+                        queue.responded_at = now;
+                    }
                 });
                 io.start_jobs();
             }));

@@ -102,7 +102,8 @@ pub struct Queue<J> {
     virtual_time: u64,
     next_sequence: u64,
     backlog_bytes: u64,
-    job_finished_at: Instant,
+    /// The end of the last job during which a file operation finished.
+    pub responded_at: Instant,
     transfer_finished_at: Instant,
     client_active_at: Option<Instant>,
     /// Scrub does not count, so that it never delays a commit.
@@ -128,7 +129,7 @@ impl<J> Queue<J> {
             virtual_time: 0,
             next_sequence: 0,
             backlog_bytes: 0,
-            job_finished_at: now,
+            responded_at: now,
             transfer_finished_at: now,
             client_active_at: None,
             large_read_started_at: None,
@@ -345,7 +346,6 @@ impl<J> Queue<J> {
         let index = self.running.iter().position(|job| job.id == id).expect("the job is running");
         let job = self.running.remove(index);
         self.backlog_bytes -= job.transfer.get_size();
-        self.job_finished_at = now;
         let service_time = now - job.started_at.max(self.transfer_finished_at);
         let sample =
             Sample { bytes: job.transfer.get_size(), service_time, latency: now - job.started_at };
@@ -395,7 +395,7 @@ impl<J> Queue<J> {
     }
 
     pub fn get_load(&self, now: Instant) -> DiskLoad {
-        let stalled_since = self.running.get(1).map(|job| job.started_at.max(self.job_finished_at));
+        let stalled_since = self.running.get(1).map(|job| job.started_at.max(self.responded_at));
         let mut read_rate = self.reads.rate.get_rate(now);
         if let Some(rate) = read_rate.as_mut().filter(|_| self.slices.detector.is_known_to_seek()) {
             rate.bytes_per_second = rate.bytes_per_second.min(MAX_HARD_DISK_BYTES_PER_SECOND);

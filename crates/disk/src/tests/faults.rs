@@ -279,3 +279,18 @@ async fn check_of_a_shard_evicts_a_misread_block_from_the_page_cache() {
     assert!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Repair).await.unwrap());
     assert_eq!(read_start().await, expected);
 }
+
+#[tokio::test]
+async fn job_without_io_does_not_end_a_stall() {
+    let fixture = Fixture::new().await;
+    fixture.set_faults(Faults { stall: Some(true), ..Faults::default() });
+    for _ in 0..2 {
+        fixture.io.spawn_cleanup(|file_system| _ = file_system.get_space());
+    }
+    let stalled_at = Instant::now();
+    fixture.io.run_job(IoClass::Metadata, |_| Ok(())).await.unwrap();
+    let min_stall_age = stalled_at.elapsed();
+    let stall_age = fixture.io.get_load().stall_age;
+    fixture.set_faults(Faults { stall: Some(false), ..Faults::default() });
+    assert!(stall_age >= min_stall_age, "{stall_age:?} is below {min_stall_age:?}");
+}

@@ -1,7 +1,7 @@
 //! Recognizes the errors of a device, and remembers the latest one, even if a retry has hidden it.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 pub use barrow_disk_types::DeviceErrno;
@@ -37,14 +37,21 @@ pub(crate) struct DeviceErrors {
     /// Jobs only set this flag, because their threads lack the runtime's clock.
     has_new_error: AtomicBool,
     last_error_at: Mutex<Option<Instant>>,
+    result_count: AtomicU64,
 }
 
 impl DeviceErrors {
     pub fn record_result<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        self.result_count.fetch_add(1, Relaxed);
         if result.as_ref().is_err_and(is_device_error) {
             self.has_new_error.store(true, Relaxed);
         }
         result
+    }
+
+    /// Returns how many operations have finished, with or without an error.
+    pub fn get_result_count(&self) -> u64 {
+        self.result_count.load(Relaxed)
     }
 
     /// An error counts for [`ERROR_WINDOW`] from the first call after it.
