@@ -102,7 +102,7 @@ impl Disk {
         let opening_id = environment.generate_u64();
         let token = format!("{TOKEN_PREFIX}{opening_id:016x}");
         let (current_label, watcher) = (label.clone(), io.get_watcher().cloned());
-        let temporary_files = Arc::new(TemporaryFiles::new(opening_id));
+        let temporary_files = Arc::new(TemporaryFiles::new(opening_id, io.get_stale_file_flag()));
         let job_files = temporary_files.clone();
         let preparation = io.run_job(IoClass::Metadata, move |file_system| {
             match probe_reads(file_system) {

@@ -1,6 +1,7 @@
 //! The files under `tmp/`. Each is either renamed to its final path or abandoned.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -18,25 +19,31 @@ struct AbandonedFile {
 pub struct TemporaryFiles {
     first_id: u64,
     next_id: AtomicU64,
-    /// Whether files of earlier openings may remain.
-    has_stale_files: AtomicBool,
+    /// Whether files of earlier openings may remain. All openings of a volume share it, because a job
+    /// of a closed one can still leave a file.
+    has_stale_files: Arc<AtomicBool>,
     abandoned: Mutex<Vec<AbandonedFile>>,
 }
 
 impl TemporaryFiles {
     /// `first_id` is random, so that the jobs of an earlier opening use other names.
-    pub fn new(first_id: u64) -> Self {
-        Self {
-            first_id,
-            next_id: first_id.into(),
-            has_stale_files: true.into(),
-            abandoned: Mutex::default(),
-        }
+    pub fn new(first_id: u64, has_stale_files: Arc<AtomicBool>) -> Self {
+        Self { first_id, next_id: first_id.into(), has_stale_files, abandoned: Mutex::default() }
     }
 
     /// Removes the files of earlier openings. `check_opening` must fail if a later one has begun.
     /// An entry that cannot be removed does not stop the others.
     pub fn remove_stale_files(
+        &self,
+        file_system: &dyn FileSystem,
+        check_opening: impl FnOnce() -> DiskResult<()>,
+    ) -> DiskResult<()> {
+        self.has_stale_files.store(false, Ordering::Relaxed);
+        self.remove_files_of_other_openings(file_system, check_opening)
+            .inspect_err(|_| self.has_stale_files.store(true, Ordering::Relaxed))
+    }
+
+    fn remove_files_of_other_openings(
         &self,
         file_system: &dyn FileSystem,
         check_opening: impl FnOnce() -> DiskResult<()>,
@@ -50,9 +57,7 @@ impl TemporaryFiles {
             let path = format!("{TEMPORARY_DIRECTORY}/{name}");
             result = result.and(remove_if_present(file_system, &path));
         }
-        result?;
-        self.has_stale_files.store(false, Ordering::Relaxed);
-        Ok(())
+        Ok(result?)
     }
 
     pub fn generate_path(&self) -> String {
@@ -84,7 +89,7 @@ impl Disk {
         self.remove_abandoned_files();
     }
 
-    /// A file whose removal fails stays on the list for the next call.
+    /// A file whose removal fails stays on the list for the next call, and is stale for later openings.
     pub(crate) fn remove_abandoned_files(&self) {
         let has_stale_files = self.0.temporary_files.has_stale_files.load(Ordering::Relaxed);
         if !has_stale_files && self.0.temporary_files.abandoned.lock().is_empty() {
@@ -97,12 +102,13 @@ impl Disk {
                     || disk.check_open().and_then(|()| disk.check_token(file_system));
                 _ = disk.0.temporary_files.remove_stale_files(file_system, check_opening);
             }
-            let abandoned = &disk.0.temporary_files.abandoned;
+            let TemporaryFiles { abandoned, has_stale_files, .. } = &*disk.0.temporary_files;
             let files = std::mem::take(&mut *abandoned.lock());
             for AbandonedFile { path, handle } in files {
                 drop(handle);
                 if remove_if_present(file_system, &path).is_err() {
                     abandoned.lock().push(AbandonedFile { path, handle: None });
+                    has_stale_files.store(true, Ordering::Relaxed);
                 }
             }
         });

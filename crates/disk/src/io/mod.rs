@@ -11,6 +11,7 @@ mod sync_turn;
 mod tests;
 mod window;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 pub use barrow_disk_types::{IoClass, MAX_HARD_DISK_BYTES_PER_SECOND};
@@ -98,6 +99,7 @@ struct Scheduler {
     ready_to_sync: Notify,
     /// Present while the registers wait for the end of a group. It is locked after `queue`.
     register_request: Mutex<Option<oneshot::Sender<RegisterTurn>>>,
+    has_stale_files: Arc<AtomicBool>,
 }
 
 impl DiskIo {
@@ -109,6 +111,7 @@ impl DiskIo {
             timer_deadline: Mutex::default(),
             ready_to_sync: Notify::new(),
             register_request: Mutex::default(),
+            has_stale_files: Arc::default(),
         }))
     }
 
@@ -151,6 +154,11 @@ impl DiskIo {
 
     pub(crate) fn get_device_errors(&self) -> &DeviceErrors {
         &self.0.volume.errors
+    }
+
+    /// Returns the flag that tells an opening to search `tmp/` for the files of earlier ones.
+    pub(crate) fn get_stale_file_flag(&self) -> Arc<AtomicBool> {
+        self.0.has_stale_files.clone()
     }
 
     pub(crate) fn get_accounts(&self) -> &DiskAccounts {

@@ -294,3 +294,22 @@ async fn job_without_io_does_not_end_a_stall() {
     fixture.set_faults(Faults { stall: Some(false), ..Faults::default() });
     assert!(stall_age >= min_stall_age, "{stall_age:?} is below {min_stall_age:?}");
 }
+
+#[tokio::test]
+async fn file_that_a_closed_opening_fails_to_remove_is_removed_by_the_next() {
+    let mut fixture = Fixture::new().await;
+    let closed_disk = fixture.disk.clone();
+    fixture.reopen_disk().await;
+    let path = closed_disk.0.temporary_files.generate_path();
+    fs::write(fixture.root.path().join(&path), "block").unwrap();
+    fixture.set_faults(Faults { error_rate: Some(1.0), ..Faults::default() });
+    closed_disk.abandon_file(path, None);
+    wait_until(|| fixture.io.has_recent_error()).await;
+    fixture.io.change_faults(&FaultChange::Clear).unwrap();
+
+    wait_until(|| {
+        fixture.disk.remove_abandoned_files();
+        fixture.count_temporary_files() == 0
+    })
+    .await;
+}
