@@ -28,6 +28,7 @@ mod permits;
 mod placing;
 mod policy;
 mod put;
+mod put_manifest;
 mod put_rules;
 mod put_view;
 mod quotas;

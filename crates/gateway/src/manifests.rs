@@ -30,6 +30,8 @@ pub struct StoredManifest {
     upload: UploadRef,
     receipts: ManifestReceipts,
     pending: MemberSet,
+    /// The members that have sent a receipt, valid or not.
+    confirmed: MemberSet,
     full: MemberSet,
     /// Stragglers get at least this long.
     queue_delay: Duration,
@@ -48,6 +50,7 @@ impl StoredManifest {
             upload,
             receipts,
             pending: members,
+            confirmed: MemberSet::EMPTY,
             full: MemberSet::EMPTY,
             queue_delay: Duration::ZERO,
             replies,
@@ -63,6 +66,11 @@ impl StoredManifest {
 
     pub fn get_members(&self) -> MemberSet {
         self.receipts.get_members()
+    }
+
+    /// Returns whether a member has stored the manifest, but a later start has voided its receipt.
+    pub(crate) fn has_outdated_receipts(&self) -> bool {
+        self.confirmed != self.get_members()
     }
 
     pub(crate) fn get_receipts(&self) -> &ManifestReceipts {
@@ -124,7 +132,10 @@ impl StoredManifest {
         let Some((member, result)) = self.replies.next().await else { return };
         self.pending.remove(member);
         match result {
-            Ok(reply) => self.receipts.add_receipt(member, reply.report.incarnation, &reply.value),
+            Ok(reply) => {
+                self.confirmed.insert(member);
+                self.receipts.add_receipt(member, reply.report.incarnation, &reply.value);
+            }
             Err(CallError::Disk(DiskError::Full)) => self.full.insert(member),
             Err(error) => tracing::debug!(member, %error, "a member did not store a manifest"),
         }

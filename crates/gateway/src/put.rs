@@ -21,11 +21,10 @@ use bytes::BytesMut;
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use crate::completion::holders::replace_lost_holder;
 use crate::located_key::{CONTENTION_TIMEOUT, LocatedKey, repeat_until_outcome_known};
-use crate::manifests::StoredManifest;
 use crate::permits::{BodyRequest, BodyWrite, UploadChecksum, WriteError};
 use crate::policy::PolicyReading;
+use crate::put_manifest::PutManifest;
 use crate::put_rules::{PutAttempt, PutView};
 use crate::requests::PutRequest;
 use crate::state::Gateway;
@@ -184,28 +183,25 @@ impl Put {
         let additional_crc64 = compute_additional_crc64(&summary.checksum, from_ref(&part.info));
 
         let content = Manifest::new(key.name.clone(), upload_id, vec![part.info.clone()]);
-        let mut manifest =
-            StoredManifest::send_manifest(key, &content, part.holders | part.pending);
+        let mut manifest = PutManifest::send_manifest(key, content, part.holders | part.pending);
         // The disks store the manifest meanwhile.
         let policy = gateway.read_policy(key).await?;
-        if let Err(error) = manifest.wait_for_quorum().await {
-            let replacement = replace_lost_holder(key, &content, manifest.get_members());
-            manifest = Box::pin(replacement).await.ok_or(error)?;
-        }
-        manifest.wait_for_stragglers(self.started_at.elapsed()).await;
+        manifest.wait_for_quorum().await?;
+        let receipts = manifest.stored.get_receipts();
+        let data = receipts.build_object_data(receipts.get_fence())?;
+        manifest.stored.wait_for_stragglers(self.started_at.elapsed()).await;
         if let Some(delay) = policy.find_date_delay(self.previous_date) {
             // The body is stored, so other bodies need not share this wait.
             permit.release_permit();
             tokio::time::sleep(delay).await;
         }
         body.repeat_key_check().await?;
-        let receipts = manifest.get_receipts();
-        let data = receipts.build_object_data(receipts.get_fence())?;
         let mut object = summary.into_info(upload_id, attributes.clone(), data);
         object.additional_crc64 = additional_crc64;
         permit.record_commit();
-        let published = self.publish_object(epoch, policy, object, Some(receipts), body).await?;
-        manifest.record_late_holders();
+        let published =
+            self.publish_object(epoch, policy, object, Some(&mut manifest), body).await?;
+        manifest.stored.record_late_holders();
         hint_trigger.create_hints(part.info);
         Ok(published)
     }
@@ -258,13 +254,13 @@ impl Put {
     }
 
     /// Publishes in `epoch` or, if a DeleteBucket has ended it, in a later one. The holders of a
-    /// sharded `object` are those of `receipts` that have not started again by then.
+    /// sharded `object` are those of `manifest` that have not started again by then.
     async fn publish_object(
         &mut self,
         mut epoch: CompletionEpoch,
         mut policy: PolicyReading,
         mut object: ObjectInfo,
-        receipts: Option<&ManifestReceipts>,
+        mut manifest: Option<&mut PutManifest>,
         body: &mut dyn Body,
     ) -> Result<PublishedObject, StoreError> {
         object.modified = policy.get_time(self.request.arrival);
@@ -273,13 +269,18 @@ impl Put {
         let mut retry =
             Retry::new(&gateway.environment, "publishing the object", CONTENTION_TIMEOUT);
         loop {
+            let receipts = manifest.as_ref().map(|manifest| manifest.stored.get_receipts());
+            // Its result is `None` if fewer than 9 receipts are still valid.
             let publish = |record: &mut KeyRecord, starts: &StartVector| {
                 if request.client_left.is_cancelled() && record.find_upload(id).is_some() {
                     record.check_abandoned_request(request.conditions.signed_request.as_ref())?;
                 }
                 let mut object = object.clone();
                 if let Some(receipts) = receipts.filter(|_| record.find_upload(id).is_some()) {
-                    object.data = receipts.build_object_data(starts)?;
+                    let Ok(data) = receipts.build_object_data(starts) else {
+                        return Ok((None, true));
+                    };
+                    object.data = data;
                 }
                 let mut policy = policy.get_policy();
                 if request.is_copy {
@@ -287,19 +288,25 @@ impl Put {
                 }
                 let result = request.publish_attempt(record, epoch, object, &policy, &view);
                 // The upload remains after a refusal, and after the answer of another attempt.
-                Ok::<_, StoreError>((result, record.find_upload(id).is_some()))
+                Ok::<_, StoreError>((Some(result), record.find_upload(id).is_some()))
             };
             let fence = receipts.map(ManifestReceipts::get_fence);
             let commit_change = || key.change_record_with_fence(fence, &publish);
             let (result, is_unfinished) =
                 repeat_until_outcome_known(&gateway.environment, commit_change).await??;
             *unpublished_upload = unpublished_upload.filter(|_| is_unfinished);
-            if !matches!(result, Err(KeyError::EpochEnded | KeyError::ViewOutdated)) {
-                return result.map_err(convert_error);
-            }
+            let obstacle = match result {
+                Some(Err(error @ (KeyError::EpochEnded | KeyError::ViewOutdated))) => Some(error),
+                Some(result) => return result.map_err(convert_error),
+                None => None,
+            };
             retry.wait_for_next_attempt(StoreError::Contended).await?;
-            if result == Err(KeyError::ViewOutdated) {
-                view = Box::pin(PutView::read_view(key, request, &object)).await?;
+            match (obstacle, &mut manifest) {
+                (Some(KeyError::ViewOutdated), _) => {
+                    view = Box::pin(PutView::read_view(key, request, &object)).await?;
+                }
+                (None, Some(manifest)) => Box::pin(manifest.renew_receipts()).await?,
+                _ => {}
             }
             // Only the publication evaluates the conditions, since it records the answer.
             let begin = |record: &mut KeyRecord| {

@@ -14,7 +14,7 @@
 //! The reply to a manifest carries start numbers. The round that records holders omits those whose
 //! later start its prepare phase reveals, and a disk that knows of a still later start rejects it.
 //! The gateway's own disks, which miss starts while it is paused, never accept first. If fewer than
-//! 9 remain, Complete begins a new epoch and rebuilds shards, and PutObject answers 503.
+//! 9 remain, Complete begins a new epoch and rebuilds shards, and PutObject gets new receipts.
 //!
 //! A disk that is rolled back during that round can still be recorded. After a catch-up, a disk
 //! therefore counts in status only once it has checked its files for every upload that was open

@@ -6,13 +6,14 @@ use anyhow::{Context, Result, ensure};
 use barrow_gateway::{CompleteRequest, ListedPart, PutRequest};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ClaimShard, ListChangedUploads, ListVersions};
+use barrow_protocol::messages::{ClaimShard, ListChangedUploads, ListVersions, StoreManifest};
 use barrow_protocol::reports::Health;
 use barrow_types::SET_SIZE;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{ONE_SET, delay_method, run_test, search_seeds};
-use crate::client::{Payload, send_request};
+use crate::client::{Payload, send_request, send_request_to};
 use crate::faults::{Incident, state_loss};
 use crate::operations::get::{ReadOutcome, head_version};
 use crate::operations::status::observe_object;
@@ -140,4 +141,40 @@ fn put_whose_key_is_revoked_after_its_body_publishes_nothing() -> Result<()> {
         assert_eq!(gateway.open_object(key).await.err(), Some(StoreError::NoSuchKey));
         Ok(())
     })
+}
+
+#[test]
+fn put_object_succeeds_if_a_restart_voids_receipts_while_others_are_late() -> Result<()> {
+    // The last node has sent its receipts before its restart in the first case, and sends them after
+    // it in the others. They then void all earlier receipts.
+    for (late_indexes, delay_ms) in [(4..5, 3000), (5..6, 900), (3..6, 3000)] {
+        run_test(1, &[(6, 2)], async |workload| {
+            sleep(Duration::from_mins(1)).await;
+            let (world, key) = (workload.world, &workload.keys[0].name);
+            let late_nodes = world.nodes[late_indexes.clone()].to_vec();
+            let (sender, mut manifest_sent) = watch::channel(());
+            world.network.rules.add_rule(move |message| {
+                let is_manifest = message.get_envelope().method == StoreManifest::METHOD;
+                let request = Disruption::Delay(Duration::from_millis(delay_ms));
+                (is_manifest && late_nodes.contains(&message.receiver)).then(|| {
+                    sender.send_replace(());
+                    Disruptions { request, ..Default::default() }
+                })
+            });
+            let request = PutRequest::new(key.clone());
+            let payload = Payload::generate_with_size(&world.random, 100_000);
+            let put_object = send_request_to(world, world.nodes[0], async |it| {
+                it.put_object(request, payload).await
+            });
+            let restart_node = async {
+                _ = manifest_sent.changed().await;
+                sleep(Duration::from_millis(200)).await;
+                world.kill_node(world.nodes[5]);
+                world.start_node(world.nodes[5]);
+            };
+            Ok(futures::join!(put_object, restart_node).0?)
+        })
+        .with_context(|| format!("with late nodes {late_indexes:?}"))?;
+    }
+    Ok(())
 }
