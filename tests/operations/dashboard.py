@@ -68,7 +68,9 @@ class Dashboard:
         return results[0]
 
     def get_attribute(self, selector: str, name: str) -> str:
-        return str(self.evaluate_on_element(selector, f"element.getAttribute('{name}')"))
+        value = self.evaluate_on_element(selector, f"element.getAttribute('{name}')")
+        assert value is not None, f"{selector} has no attribute {name}"
+        return str(value)
 
     def get_box(self, selector: str) -> dict[str, float]:
         return dict(self.evaluate_on_element(selector, "element.getBoundingClientRect().toJSON()"))

@@ -73,6 +73,7 @@ def report_lost_keys(site: Site, keys: Iterable[str]) -> None:
 
 def test_every_key_is_backed_up_and_restored_or_named(stores):
     site, s3, backup = stores
+    backup.put_bucket_versioning(Bucket="masters", VersioningConfiguration={"Status": "Enabled"})
     site.run_section("backup.md#back-up")
     put_keys(s3, SUPPORTED_KEYS)
     site.run_section("backup.md#back-up")

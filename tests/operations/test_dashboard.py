@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 from cluster import find_base_port, run_cluster, wait_until
 from dashboard import BUCKET, open_dashboard, serve_dashboard, start_upload
 from programs import run_process
+from selenium.webdriver import ActionChains
 
 MARKUP_KEY = "reel  <img src=x> & 映画.mov"
 LONG_KEY = "W" * 1000
@@ -31,6 +32,19 @@ SUM_STORED_BYTES = """
 
 def count_partial_bands(page):
     return page.get_attribute("#chart .series-partial", "d").count("M")
+
+
+def test_report_between_press_and_release_does_not_swallow_a_click():
+    with open_dashboard() as page:
+        # A report may change the height of the sections above the grid.
+        style = "position: fixed; top: 50%; z-index: 1"
+        page.evaluate_on_element("#grid", f"element.style.cssText = '{style}'")
+        cell = page.browser.find_element("css selector", "[data-disk='node1/disk2']")
+        ActionChains(page.browser).click_and_hold(cell).perform()
+        page.set_fault("node1/disk2", "--error-rate=1")
+        wait_until(lambda: page.get_disk_condition("node1/disk2") == "failed")
+        ActionChains(page.browser).release().perform()
+        page.wait_for_text("#details", "node1/disk2: failed")
 
 
 def test_page_follows_an_upload_and_the_loss_of_nodes():

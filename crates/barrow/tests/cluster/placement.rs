@@ -282,7 +282,14 @@ async fn simultaneous_uploads_spread_evenly_whatever_their_homes() -> Result<()>
         }))
     })
     .await?;
-    Ok(())
+
+    finish_upload(&site.client, &upload, 1).await?;
+    wait_until("the set is idle and still has its rate", || async {
+        let status = site.cluster.get_status().await?;
+        let load = &status["sets"][site.get_owner(&upload) as usize]["load"];
+        Ok(load["active_uploads"] == 0 && load["bytes_per_second"].is_u64())
+    })
+    .await
 }
 
 #[tokio::test]

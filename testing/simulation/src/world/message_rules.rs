@@ -1,6 +1,6 @@
 //! Lets a fault wait for a message of a rare type, and delay or drop the messages of one type.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use super::process::TaskType;
 pub struct Message {
     pub sender: NodeId,
     pub receiver: NodeId,
-    /// Identifies the method, and the phase of a proposal.
+    /// Identifies the method, the phase of a proposal, and the methods of combined calls.
     pub method_id: u64,
     pub task: TaskType,
     register: Option<RegisterId>,
@@ -40,8 +40,11 @@ impl Message {
             }
             _ => (None, None),
         };
-        let method_id =
-            BuildHasherDefault::<DefaultHasher>::default().hash_one((envelope.method, is_accept));
+        let requests = list_combined_requests(&envelope);
+        let combined_methods =
+            BTreeSet::from_iter(requests.iter().map(|it| parse_envelope(it).method));
+        let message_type = (envelope.method, is_accept, combined_methods);
+        let method_id = BuildHasherDefault::<DefaultHasher>::default().hash_one(message_type);
         Self { sender, receiver, method_id, task, register, request }
     }
 
@@ -50,11 +53,16 @@ impl Message {
     }
 
     fn list_combined_messages(&self) -> Vec<Self> {
-        let envelope = Some(self.get_envelope()).filter(|it| it.method == CombinedCalls::METHOD);
-        let calls = envelope.and_then(|it| it.decode_message::<CombinedCalls>().ok());
-        let requests = calls.into_iter().flat_map(|CombinedCalls(requests)| requests);
+        let requests = list_combined_requests(&self.get_envelope()).into_iter();
         requests.map(|it| Self::new(self.sender, self.receiver, it, self.task)).collect()
     }
+}
+
+/// Returns nothing for a single call.
+fn list_combined_requests(envelope: &Envelope<'_>) -> Vec<Bytes> {
+    let envelope = Some(envelope).filter(|it| it.method == CombinedCalls::METHOD);
+    let calls = envelope.and_then(|it| it.decode_message::<CombinedCalls>().ok());
+    calls.map(|CombinedCalls(requests)| requests).unwrap_or_default()
 }
 
 fn parse_envelope(request: &[u8]) -> Envelope<'_> {

@@ -33,11 +33,22 @@ struct Model {
 }
 
 impl Model {
+    /// Returns a disk that is known not to seek.
     fn new() -> Self {
+        let mut model = Self::new_unmeasured();
+        model.queue.slices.detector.record_sync(Duration::ZERO, None, model.now);
+        model
+    }
+
+    /// The queue treats this disk as one that may seek.
+    fn new_unmeasured() -> Self {
         let now = Instant::now();
-        let mut queue = Queue::new(Default::default(), now);
-        queue.slices.detector.record_sync(Duration::ZERO, None, now);
+        let queue = Queue::new(Default::default(), now);
         Self { queue, bandwidth: 50 * MB, now, busy_until: now, running: BTreeMap::new() }
+    }
+
+    fn create_both_kinds() -> [Self; 2] {
+        [Self::new(), Self::new_unmeasured()]
     }
 
     fn submit_writes(&mut self, write: Write, count: usize) {
@@ -79,16 +90,18 @@ impl Model {
 
 #[test]
 fn disk_stays_busy_while_a_tenth_of_the_writes_straggle() {
-    let (mut model, mut random) = (Model::new(), fastrand::Rng::with_seed(1));
-    for _ in 0..4000 {
-        model.submit_writes(if random.f64() < 0.1 { STRAGGLER } else { PLAIN }, 1);
+    for mut model in Model::create_both_kinds() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..4000 {
+            model.submit_writes(if random.f64() < 0.1 { STRAGGLER } else { PLAIN }, 1);
+        }
+        let mut finished_count = 0;
+        for _ in 0..60 {
+            finished_count += model.advance_time(SECOND).len();
+            assert!((30 * MB..80 * MB).contains(&model.get_rate()), "rate {}", model.get_rate());
+        }
+        assert!(finished_count + model.running.len() >= 60 * 50);
     }
-    let mut finished_count = 0;
-    for _ in 0..60 {
-        finished_count += model.advance_time(SECOND).len();
-        assert!((30 * MB..80 * MB).contains(&model.get_rate()), "rate {}", model.get_rate());
-    }
-    assert!(finished_count + model.running.len() >= 60 * 50);
 }
 
 #[test]
@@ -133,37 +146,40 @@ fn window_covers_a_latency_that_begins_at_saturation() {
 
 #[test]
 fn straggler_on_an_idle_disk_is_neither_slowness_nor_a_stall() {
-    let mut model = Model::new();
-    for write in [PLAIN, PLAIN, STRAGGLER] {
-        model.submit_writes(write, 1);
-        model.advance_time(3 * SECOND);
+    for mut model in Model::create_both_kinds() {
+        for write in [PLAIN, PLAIN, STRAGGLER] {
+            model.submit_writes(write, 1);
+            model.advance_time(3 * SECOND);
+        }
+        assert_eq!(model.queue.get_load(model.now).stall_age, Duration::ZERO);
+        assert_eq!(model.advance_time(3 * SECOND).len(), 1);
+        assert_eq!(model.get_rate(), 50 * MB);
     }
-    assert_eq!(model.queue.get_load(model.now).stall_age, Duration::ZERO);
-    assert_eq!(model.advance_time(3 * SECOND).len(), 1);
-    assert_eq!(model.get_rate(), 50 * MB);
 }
 
 #[test]
 fn rate_follows_a_slowdown_in_two_writes_and_a_recovery_in_three() {
-    let mut model = Model::new();
-    for (bandwidth, write_count) in [(50 * MB, 100), (MB, 2), (50 * MB, 3)] {
-        model.bandwidth = bandwidth;
-        model.submit_writes(PLAIN, write_count);
-        model.advance_time(3 * SECOND);
-        assert_eq!(model.get_rate(), bandwidth);
+    for mut model in Model::create_both_kinds() {
+        for (bandwidth, write_count) in [(50 * MB, 100), (MB, 2), (50 * MB, 3)] {
+            model.bandwidth = bandwidth;
+            model.submit_writes(PLAIN, write_count);
+            model.advance_time(3 * SECOND);
+            assert_eq!(model.get_rate(), bandwidth);
+        }
     }
 }
 
 #[test]
 fn repair_gets_its_share_of_a_saturated_disk_and_all_of_an_idle_one() {
-    let mut model = Model::new();
-    model.submit_writes(Write { class: IoClass::Repair, ..PLAIN }, 2000);
-    assert_eq!(model.advance_time(10 * SECOND).len(), 500);
+    for mut model in Model::create_both_kinds() {
+        model.submit_writes(Write { class: IoClass::Repair, ..PLAIN }, 2000);
+        assert_eq!(model.advance_time(10 * SECOND).len(), 500);
 
-    model.submit_writes(PLAIN, 2000);
-    let finished = model.advance_time(20 * SECOND);
-    let repair_count = finished.iter().filter(|write| write.class == IoClass::Repair).count();
-    assert!((100..=150).contains(&repair_count), "{repair_count} of {} writes", finished.len());
+        model.submit_writes(PLAIN, 2000);
+        let finished = model.advance_time(20 * SECOND);
+        let repair_count = finished.iter().filter(|write| write.class == IoClass::Repair).count();
+        assert!((100..=150).contains(&repair_count), "{repair_count} of {} writes", finished.len());
+    }
 }
 
 #[test]
@@ -179,16 +195,17 @@ fn backlog_of_replication_does_not_delay_repair() {
 
 #[test]
 fn stalled_shard_writes_are_bounded_and_do_not_delay_metadata() {
-    let mut model = Model::new();
-    model.submit_writes(Write { delay: 1000 * SECOND, ..PLAIN }, 500);
-    model.advance_time(7 * SECOND);
-    let load = model.queue.get_load(model.now);
-    assert_eq!((load.stall_age, load.backlog_bytes), (7 * SECOND, 500 * MB));
-    assert!(model.running.len() <= 8);
+    for mut model in Model::create_both_kinds() {
+        model.submit_writes(Write { delay: 1000 * SECOND, ..PLAIN }, 500);
+        model.advance_time(7 * SECOND);
+        let load = model.queue.get_load(model.now);
+        assert_eq!((load.stall_age, load.backlog_bytes), (7 * SECOND, 500 * MB));
+        assert!(model.running.len() <= 8);
 
-    let id =
-        model.queue.push_job(Request::new(IoClass::Metadata, Transfer::None), PLAIN, model.now);
-    assert_eq!(model.queue.start_job(model.now).unwrap().0, id.unwrap());
+        let id =
+            model.queue.push_job(Request::new(IoClass::Metadata, Transfer::None), PLAIN, model.now);
+        assert_eq!(model.queue.start_job(model.now).unwrap().0, id.unwrap());
+    }
 }
 
 #[test]

@@ -78,6 +78,8 @@ async fn awaited_uploads_go_first_and_then_the_oldest_open_and_the_smallest_publ
     [1, 2].into_iter().for_each(|nonce| offers.start_hint(create_upload(nonce), 0, false));
     let nonces = offers.sort_uploads().into_iter().map(|(upload, _)| upload.id.nonce);
     assert_eq!(Vec::from_iter(nonces), [6, 5, 3, 4, 2, 1]);
+    let offer = create_offer(0, &[(1, 100), (2, 200), (3, 900), (5, 50)]);
+    assert_eq!(send_offer(&mut offers, offer, create_load(4000, false)), [(5, 50), (3, 300)]);
 }
 
 #[tokio::test(start_paused = true)]
