@@ -21,9 +21,23 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `admin_commands_report_each_level_of_health_over_tls` | It failed in 5 of 5 runs after the health check began to count the replies of the last 250 ms instead of probing. It expected the refusal at once after a kill | It sends its one request 500 ms after the kill. A first version polled for the refusal, which a review found too loose. `peer_that_starts_during_a_probe_counts_as_reachable` waits for those 250 ms, or it could pass without a probe |
 | `slow_quorum_disk_limits_the_bodies_in_flight`, and its twin for copies | 9 to 11 bodies instead of 8. The first cause was that a set's queue took the last of several reports that arrived out of order. We blamed the rest on a lack of CPU, which was wrong: a trace of the permits had 6 to 9 at a light load, and the excess always followed the second commit. An idle disk starts the two shards whose bytes arrive first. Its meter then took all earlier ones for stragglers, and omitted them from the delay | Product: the queue keeps the longest delay, and a shard is overtaken only by one that began to wait after it. The peak is 6 in 48 of 48 runs, against 7 of 16. The tests are unchanged. The effect on goodput is unmeasured |
 | `cluster_keeps_every_promise_under_faults` | The check was wrong. A Complete, a second body of its part and DeleteBucket overlapped. That body committed, Complete got `InvalidPart`, and the body then got `NoSuchBucket`, which the check took for proof that it had no effect | The check treats that answer like `NoSuchUpload`, for which it had this rule. The recorded history then passes |
-| `rotation_fails_no_request_and_ends_the_old_secret` | **Open.** It failed once like `renewal_fails_no_request_...` above, in a full run beside a build on all cores. The explanation there is doubtful, because a skipped member keeps its shard as a standby. By a second reading, 2 manifests are late for over 1 s, a restart voids 2 other receipts meanwhile, and `build_object_data` fails instead of waiting for the late ones | None. 184 runs of the two tests passed, 160 of them with 5 clusters on 2 cores |
-| `test_each_bad_disk_is_listed_with_its_path_cause_and_next_step` | **Open.** In one full run on an idle machine, the dashboard showed a stalled disk as `failing`, just after the page and `admin status` had both called it `stalled`. Status prefers `stalled`, so `is_stalled` presumably became false for a moment after the probe had failed. By reading, `get_load` in `disk/src/io/queue.rs` reports a stall only while two jobs run, and restarts its age whenever any job ends. Not reproduced | None |
+| `rotation_fails_no_request_and_ends_the_old_secret` | It failed once like `renewal_fails_no_request_...` above, and 184 further runs passed. If 2 manifests are late for over 1 s and a restart voids 2 other receipts meanwhile, the publication found 8 holders and gave up. A scheduled simulation of that gave the same message under 9 of 9 schedules. The failed runs left no trace that proves it was their cause | Product: the PutObject sends its manifest again and waits for 9 new receipts. It also does so if the reply of a restarted disk voids so many earlier ones that fewer than 8 remain. The test is unchanged |
+| `test_each_bad_disk_is_listed_with_its_path_cause_and_next_step` | A defect. Polling status for 30 s showed a stalled disk alternate between `stalled` and `failing` every 5 s, in 3 of 3 clusters. Any job that ended restarted the age of a stall, and reads of cached registers end without I/O. Gateways use the same age to avoid a disk | Product: a job ends a stall only if a file operation has finished during it. The same 3 runs then stay `stalled`. The test is unchanged. Lookups that the kernel answers from memory still count, so by reading a real device that hangs may be reported only by its probes, after 7 to 11 s, as `failing`. Not counting them would make two stragglers on an idle disk a stall |
 | All 7 tests with relays, and 6 others | **Not confirmed.** They failed in one run with 32 tests at a time at a load average of 550, whose output was lost. Each has since passed at least 4 times at load averages of 100 to 700. One thread relays all traffic of such a cluster | None |
+
+## Checks that were restored
+
+These are the points of the [seventh review](testers/changed-tests-review-7.md). Each adds to a check, and none removes one.
+Points 2 and 9 concern scripts outside the repository.
+
+| Point | Change |
+|---|---|
+| 3 | The five tests of the I/O queue that use `Model` run on a measured and on an unmeasured disk. The sixth always had an unmeasured one |
+| 5 | `simultaneous_uploads_spread_evenly_whatever_their_homes` ends with an idle set, which must still have its rate |
+| 6 | The backup of `test_every_key_is_backed_up_and_restored_or_named` has versioning again |
+| 7 | The type of a combined message in the simulation includes its inner methods, so a random fault can select one round |
+| 8 | `awaited_uploads_go_first_...` also compares a grant |
+| 10 | A new dashboard test presses on a disk's cell, waits until a report changes the cell, and releases. `get_attribute` fails for a missing attribute |
 
 ## How they were found
 

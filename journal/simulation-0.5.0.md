@@ -67,7 +67,7 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 2000100282 | ListParts omitted a part that had 8 shards | The check was wrong. All 12 members had lost state within 6 s. The 8 shards were those of an earlier attempt with equal content, which the lost attempt had replaced | It counts only attempts from the last acknowledged one on. The seed then passes |
 | 132 | A node never wrote the newest version | The check was wrong. That node had been destroyed just after its start | It omits destroyed nodes. The seed then passes |
 | 1000000135 | An interrupted deletion removed a later object | The simulation was wrong. The first matching network rule applies, and an expansion's short delay hid the one that cuts the gateway off. The deletion was therefore concurrent | That rule overrides all others. The seed then passes |
-| 5100289 | A file remained in `tmp/` of a disk that had failed many operations | **Open.** By reading, a job of a closed opening created it after the next opening had emptied the directory, and then failed to remove it. The next opening would | None |
+| 5100289 | A file remained in `tmp/` of a disk that had failed many operations | **A defect.** It repeats at 8899e1fd. A trace shows the write probe of a closed opening create the file just after the next opening has listed `tmp/`. Its removal failed, and only the closed opening knew of it | All openings of a volume share the flag that makes the current one list `tmp/` again, and a failed removal sets it. A unit test has that sequence |
 
 | Commit | Seeds | Failed |
 |---|---|---|

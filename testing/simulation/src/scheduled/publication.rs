@@ -145,9 +145,9 @@ fn put_whose_key_is_revoked_after_its_body_publishes_nothing() -> Result<()> {
 
 #[test]
 fn put_object_succeeds_if_a_restart_voids_receipts_while_others_are_late() -> Result<()> {
-    // The last node has sent its receipts before its restart in the first case, and sends them after
-    // it in the others. They then void all earlier receipts.
-    for (late_indexes, delay_ms) in [(4..5, 3000), (5..6, 900), (3..6, 3000)] {
+    // The disks of the last node start again. In the first case that voids their own receipts. In the
+    // second they reply afterwards, which voids the 6 receipts that do not know of those starts.
+    for late_indexes in [4..5, 3..6] {
         run_test(1, &[(6, 2)], async |workload| {
             sleep(Duration::from_mins(1)).await;
             let (world, key) = (workload.world, &workload.keys[0].name);
@@ -155,7 +155,7 @@ fn put_object_succeeds_if_a_restart_voids_receipts_while_others_are_late() -> Re
             let (sender, mut manifest_sent) = watch::channel(());
             world.network.rules.add_rule(move |message| {
                 let is_manifest = message.get_envelope().method == StoreManifest::METHOD;
-                let request = Disruption::Delay(Duration::from_millis(delay_ms));
+                let request = Disruption::Delay(Duration::from_secs(3));
                 (is_manifest && late_nodes.contains(&message.receiver)).then(|| {
                     sender.send_replace(());
                     Disruptions { request, ..Default::default() }
@@ -166,13 +166,14 @@ fn put_object_succeeds_if_a_restart_voids_receipts_while_others_are_late() -> Re
             let put_object = send_request_to(world, world.nodes[0], async |it| {
                 it.put_object(request, payload).await
             });
-            let restart_node = async {
+            let reopen_disks = async {
                 _ = manifest_sent.changed().await;
                 sleep(Duration::from_millis(200)).await;
-                world.kill_node(world.nodes[5]);
-                world.start_node(world.nodes[5]);
+                for slot in &world.get_endpoint(world.nodes[5]).node.slots {
+                    slot.get_opening().expect("the disk is open").disk.close().await;
+                }
             };
-            Ok(futures::join!(put_object, restart_node).0?)
+            Ok(futures::join!(put_object, reopen_disks).0?)
         })
         .with_context(|| format!("with late nodes {late_indexes:?}"))?;
     }
