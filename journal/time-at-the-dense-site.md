@@ -255,3 +255,7 @@ No master of 6,173 failed. The targets are met, but **only two nodes restarted u
 All 6,397 completed masters read back exactly. Holders are much better, but **a saturated site still does not work off its repair backlog** within the run, and stays at 70%. Every set then has disks to
 repair, and a rebuilt shard costs 9 transfers. Our guess of a loop explained the holders, and not the goodput. The spares refill more slowly than before, which is not diagnosed.
 From second 349 to 386, status again said wrongly that repair cannot finish.
+
+## Lasting faults alone
+
+The question: the target of 95% is for lasting faults, and every run above had moving ones too. `dense-lasting` leaves those out. Do 174 sets then keep the 95% of one set, and if not, where do the disks' seconds go?

@@ -94,6 +94,10 @@ DENSE = Experiment(
         has_lost_node=True,
     ),
 )
+# A generation of masters takes 60 s.
+DENSE_STEADY = dataclasses.replace(
+    DENSE, parts_per_master="24-72", release_second=220, duration_seconds=170, warmup_seconds=70
+)
 EXPERIMENTS = {
     "healthy": Experiment("24-72", 135, duration_seconds=105, warmup_seconds=45),
     # A generation of masters takes 42 s.
@@ -109,9 +113,9 @@ EXPERIMENTS = {
     # The operator adds nodes, restarts them or cuts their power meanwhile.
     "operations": Experiment("16-48", 370, duration_seconds=285, disk_bytes_per_s=1_500_000),
     "dense-wave": DENSE,
-    # A generation of masters takes 60 s.
-    "dense-steady": dataclasses.replace(
-        DENSE, parts_per_master="24-72", release_second=220, duration_seconds=170, warmup_seconds=70
+    "dense-steady": DENSE_STEADY,
+    "dense-lasting": dataclasses.replace(
+        DENSE_STEADY, faults=dataclasses.replace(DENSE.faults, moving_fault_count=0)
     ),
     # Half the bytes of `dense-steady`, so that the disks last twice as long.
     "dense-restart": dataclasses.replace(
