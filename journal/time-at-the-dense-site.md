@@ -259,3 +259,32 @@ From second 349 to 386, status again said wrongly that repair cannot finish.
 ## Lasting faults alone
 
 The question: the target of 95% is for lasting faults, and every run above had moving ones too. `dense-lasting` leaves those out. Do 174 sets then keep the 95% of one set, and if not, where do the disks' seconds go?
+
+With 8899e1fd, goodput was **93.8%**, and none of 6,427 masters failed. The median set had 96%, and a quarter of the sets had 78 to 93%.
+
+We first suspected one machine, of whose 6 vCPUs the hypervisor took 3. Its sets were no slower than the others. Then we found that the slow sets were *healthy* ones, and suspected Complete's wait for the twelfth holder.
+That was wrong too. The readers' objects are uploaded after the faults begin, so placement puts them on healthy sets.
+
+| Share of the disks' time | % | Measured by |
+|---|---|---|
+| Ingest | 93.8 | The clients |
+| Readers | 2.6 | Goodput against the reads of each of 59 sets, from the audit log. The correlation is -0.97, and a set without reads has 96.4%. A range costs 1.28 times its size, for the ninth shard and its partial stripes |
+| Footers and alignment | 2.9 | `strace` of one node of a local set with the same parts and caps, which also had 96.3%. A shard of 131,072 bytes is written as 135,168 |
+| Manifests, registers and reads of footers | 0.3 | The same trace |
+| Not accounted for, such as idle disks | 0.4 | The difference |
+
+**So the limit of this experiment is 94.2%, and the disks are busy for 99.6% of the time.** The 4 KiB of a footer do not shrink with the parts. With parts of 64 MiB, that share is about 0.1%, and the same accounting gives 96.6%.
+That figure is calculated: larger parts need more memory than these machines have.
+
+The p99 time per GB was 1.54 times the median, against a target of 1.3. It follows the length of a master, because each round of 16 parts waits for 16 s and the shortest masters have only two rounds:
+
+| Parts of a master | 24 to 31 | 32 to 39 | 40 to 47 | 48 to 55 | 56 to 63 | 64 to 72 |
+|---|---|---|---|---|---|---|
+| p99 time per GB, over the median of all | 1.77 | 1.73 | 1.49 | 1.53 | 1.40 | 1.29 |
+
+The medians of those classes are within 5% of each other. A real master has at least 300 parts.
+
+## The brief's site
+
+The question: the site of 48 machines with 12 disks had 93.7% with 0.2.0, and has not run since. Hints, the queue of each set and the scheduler have replaced its whole write path. Does it keep that figure?
+Its parts of 4 MiB also test the accounting above, which predicts 96%.
