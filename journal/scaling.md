@@ -130,3 +130,7 @@ requests, connections and queues, not the byte rate.
 Nodes ran four to a machine on 3, 12 and 120 virtual machines with 2 vCPUs and 8 GB, whose network
 is tunnelled through those vCPUs. Processor speed differs by up to a factor of 2 between machines.
 Each column is one run of 100 s, measured from 40 s; per-node figures are means over the nodes.
+
+## The run of 0.5.0
+
+The question: the run of 0.2.0 failed masters at 480 nodes, and could not tell the product from its overloaded hosts. One machine cannot run 480 nodes under load. Do masters still fail, and does a node keep the goodput of 48 nodes?

@@ -288,3 +288,8 @@ The medians of those classes are within 5% of each other. A real master has at l
 
 The question: the site of 48 machines with 12 disks had 93.7% with 0.2.0, and has not run since. Hints, the queue of each set and the scheduler have replaced its whole write path. Does it keep that figure?
 Its parts of 4 MiB also test the accounting above, which predicts 96%.
+
+`steady` had **93.4%** with 8899e1fd, and none of 2,706 masters failed. The hosts have 3 vCPUs, of which the hypervisor took up to half.
+
+The prediction had overlooked that a node returns with empty disks in this experiment. Its 12 sets refill at about 0.3 MB/s of a disk's 5, and had 87.3%. The other 36 sets had **95.4%**, beside their readers and lasting faults.
+The p99 time per GB was 1.81 times the median, against 1.46 to 1.64 with 0.2.0. Complete took 3.4 s at the median instead of 1.8, because it now waits for the hints of late shards. 1% of the masters had 9 holders.
