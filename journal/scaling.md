@@ -134,3 +134,20 @@ Each column is one run of 100 s, measured from 40 s; per-node figures are means 
 ## The run of 0.5.0
 
 The question: the run of 0.2.0 failed masters at 480 nodes, and could not tell the product from its overloaded hosts. One machine cannot run 480 nodes under load. Do masters still fail, and does a node keep the goodput of 48 nodes?
+
+Each column is one run of 8899e1fd. The larger one had 96 hosts with 4 vCPUs, which were idle for 30% of the time, and the smaller one 12 hosts with 3.
+
+| | 48 nodes | 480 nodes |
+|---|---|---|
+| Failed masters | 0 of 597 | 0 of 5,970 |
+| Goodput per node | 0.591 MB/s | 0.567 MB/s |
+| Create: typical; slowest 1% | 2.2 s; 5.2 s | 2.3 s; 16 s |
+| Complete | 2.7 s; 12 s | 3.7 s; 13 s |
+| Calls that a node makes each second | 410 | 700 |
+| Of those, reports of a gateway's load | 47 | 300 |
+| A node's connections; memory; cores | 1,100; 180 MB; 0.21 | 3,300; 230 MB; 0.24 |
+
+A shard of 16 KiB is written as 20 KiB with its footer, so these disks allow 0.64 MB/s per node. The loss of 0.2.0 is gone, and both sizes equal 0.1.0.
+
+**The larger run is flawed.** The client host that prepares the bucket had not set its default retention by the start, 110 s after the nodes' launch. It sent no load, so the run had 31 of 32 client hosts. We did not keep the log that would show whether
+the format was slow or that request failed. At 48 saturated nodes, the same request took 0.3 to 0.7 s.
