@@ -3,8 +3,10 @@
 use std::fs;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZero;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use barrow_buffer::{ALIGNMENT, AlignedBuffer, FileBytes};
@@ -118,7 +120,12 @@ impl FileSystem for LocalFileSystem {
             .open(path)?;
         let lock = self.root_lock.lock().upgrade();
         let _mount = lock.map(|lock| lock.mount.clone());
-        let file = LocalFile { file, has_direct_io: OnceLock::new(), _mount };
+        let file = LocalFile {
+            file,
+            has_direct_io: OnceLock::new(),
+            is_written_through: false.into(),
+            _mount,
+        };
         if mode == OpenMode::ReadWrite {
             // After a failed fsync, also by an earlier process, the page cache may hold clean pages
             // that the device lacks. Recovery must see the device.
@@ -219,6 +226,7 @@ struct LocalFile {
     file: fs::File,
     /// Set once `O_DIRECT` has been requested.
     has_direct_io: OnceLock<bool>,
+    is_written_through: AtomicBool,
     _mount: Option<Arc<MountReference>>,
 }
 
@@ -337,9 +345,18 @@ impl File for LocalFile {
         self.file.set_len(size).and_then(|()| self.reserve_growth(size))
     }
 
-    /// Linux starts the writeback of the dirty pages that it is asked to evict, and keeps them.
-    fn start_writeback(&self) -> io::Result<()> {
-        self.evict_cached_pages()
+    #[allow(unsafe_code)]
+    fn write_through(&self, contents: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(contents, 0)?;
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        self.is_written_through.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     fn evict_cached_pages(&self) -> io::Result<()> {
@@ -354,10 +371,12 @@ impl File for LocalFile {
         self.file.sync_data()
     }
 
-    /// XFS logs the size and extents before a direct write returns, logs the inode again in a rename,
-    /// and recovers its log only in order. ext4 can be mounted without a journal.
+    /// XFS logs the size and extents before a direct write or a writeback ends, logs the inode again in a
+    /// rename, and recovers its log only in order. ext4 can be mounted without a journal.
     fn needs_only_flush(&self) -> bool {
-        self.has_direct_io.get() == Some(&true) && self.is_on_file_system(XFS_MAGIC)
+        let is_in_device = self.has_direct_io.get() == Some(&true)
+            || self.is_written_through.load(Ordering::Relaxed);
+        is_in_device && self.is_on_file_system(XFS_MAGIC)
     }
 
     fn write_extent_at(&self, chunks: &[&[u8]], mut offset: u64) -> io::Result<()> {

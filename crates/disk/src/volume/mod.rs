@@ -110,9 +110,10 @@ pub trait File: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Starts to write the file's changed pages to the device, and does not wait for them.
-    fn start_writeback(&self) -> io::Result<()> {
-        Ok(())
+    /// Writes the whole `contents` of a new file, of any size. Like a direct write, it returns when they
+    /// are in the device's cache.
+    fn write_through(&self, contents: &[u8]) -> io::Result<()> {
+        self.write_all_at(contents, 0)
     }
 
     /// Makes the next reads of the file, through any handle, come from the device.

@@ -169,8 +169,10 @@ impl File for RetryingFile {
         add_path(&self.path, retry_operation(&self.errors, || self.file.set_size(size)))
     }
 
-    fn start_writeback(&self) -> io::Result<()> {
-        add_path(&self.path, self.file.start_writeback())
+    /// Unlike an fsync it can be retried, because each attempt writes every page again.
+    fn write_through(&self, contents: &[u8]) -> io::Result<()> {
+        self.unsynced.begin_write();
+        add_path(&self.path, retry_operation(&self.errors, || self.file.write_through(contents)))
     }
 
     fn evict_cached_pages(&self) -> io::Result<()> {

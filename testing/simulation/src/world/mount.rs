@@ -348,6 +348,10 @@ impl File for OpenFile {
         Ok(())
     }
 
+    fn write_through(&self, contents: &[u8]) -> io::Result<()> {
+        self.write_extent_at(&[contents], 0)
+    }
+
     fn needs_only_flush(&self) -> bool {
         self.mount.drive.has_ordered_journal && self.required_flush_count.load(Relaxed) > 0
     }

@@ -84,7 +84,7 @@ impl Disk {
         Ok(hash)
     }
 
-    /// On a hard disk, any number of manifests then share the two journal writes of a group.
+    /// On a hard disk, any number of manifests then share the journal writes of a group.
     async fn store_manifest_with_group(
         &self,
         directory: &Arc<Directory>,
@@ -180,9 +180,8 @@ impl TemporaryManifest {
         self.disk.0.space.charge_record_file(contents.len() as u64)?;
         self.exists.store(true, Ordering::Relaxed);
         let file = file_system.open_file(&self.path, OpenMode::Create)?;
-        file.write_all_at(contents, 0)?;
-        // Otherwise its own fsync would allocate its blocks, and write the journal once more for that.
-        file.start_writeback()?;
+        // With dirty pages, its group would write the journal once more to allocate their blocks.
+        file.write_through(contents)?;
         Ok(file)
     }
 

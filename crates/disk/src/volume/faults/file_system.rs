@@ -177,8 +177,8 @@ impl File for FaultyFile {
         file.set_size(size)
     }
 
-    fn start_writeback(&self) -> io::Result<()> {
-        self.inner.start_writeback()
+    fn write_through(&self, contents: &[u8]) -> io::Result<()> {
+        self.begin_write(0, contents.len() as u64, false)?.write_through(contents)
     }
 
     fn evict_cached_pages(&self) -> io::Result<()> {
