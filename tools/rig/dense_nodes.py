@@ -84,7 +84,7 @@ class DenseCluster:
             with urllib.request.urlopen(f"{node['endpoint']}/_barrow/metrics") as response:
                 lines = response.read().decode().splitlines()
             for name, _, value in (line.rpartition(" ") for line in lines):
-                if name.startswith("barrow_rpc_served_requests_total"):
+                if name in ("barrow_rpc_calls_total", "barrow_rpc_streams_total"):
                     counters.calls += float(value)
                 elif name.startswith("barrow_s3_stored_bytes_total"):
                     counters.parts += float(value) / self.options.part_size
