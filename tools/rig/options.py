@@ -27,6 +27,7 @@ def create_parser(description: str | None, time_scale: int) -> argparse.Argument
     add_option("--time-scale", type=int, default=time_scale, help="slowdown of each disk")
     add_option("--interface", choices=("sata", "sas"), default="sata", help="FLUSH blocks on SATA")
     add_option("--file-system", choices=hdd.MKFS_COMMANDS, default="xfs")
+    add_option("--xfs-log", choices=("hdd", "tmpfs"), default="hdd", help="its device")
     add_option("--mount-option", action="append", default=[], help="may be repeated")
     add_option("--min-seek-ms", type=int, default=0, help="lower bound of each seek")
     add_option("--read-ahead-kb", type=int, default=128, help="of each block device")
@@ -43,6 +44,8 @@ def create_parser(description: str | None, time_scale: int) -> argparse.Argument
 def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     """Parse the command line, build the rig, and prepare this process to run a cluster."""
     options = parser.parse_args()
+    if options.xfs_log == "tmpfs" and (options.file_system != "xfs" or options.trace):
+        parser.error("--xfs-log tmpfs needs --file-system xfs, and excludes --trace")
     options.binary_directory = options.binary_directory or build_binaries()
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
