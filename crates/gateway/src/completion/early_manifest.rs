@@ -1,20 +1,24 @@
-//! Sends the manifest of a small upload while its epoch begins, which saves a frame one of its commits.
+//! Sends the manifest while the epoch begins, which saves Complete the wait for one commit.
 //!
 //! A manifest without an epoch has no effect, like that of an epoch that was reopened. Its receipts
 //! count only if the inventory within the epoch gives the same manifest. The publication voids those
 //! of members that have started since, as it does for any receipt.
 
 use std::future::pending;
+use std::time::Duration;
 
 use barrow_protocol::versions::ResolvedPart;
 use barrow_types::{Manifest, MemberSet, mark_rare_branch};
+use tokio::time::sleep;
 
 use super::Completion;
 use super::holders::MIN_OPTIONAL_HINT_WAIT;
 use crate::manifests::StoredManifest;
 
-/// For a longer upload, the second inventory costs more than the commit.
-const MAX_PART_COUNT: usize = 16;
+/// With up to this many parts, the second inventory costs less than any commit.
+const MAX_SMALL_PART_COUNT: usize = 16;
+/// A longer upload waits this long for each part, so that only disks with slow commits get a second inventory.
+const DELAY_PER_PART: Duration = Duration::from_micros(50);
 
 pub(super) struct EarlyManifest {
     manifest: Manifest,
@@ -43,8 +47,8 @@ impl Completion {
 
     async fn send_early_manifest(&self) -> Option<EarlyManifest> {
         let Self { key, request, .. } = self;
-        if request.parts.len() > MAX_PART_COUNT {
-            return None;
+        if request.parts.len() > MAX_SMALL_PART_COUNT {
+            sleep(DELAY_PER_PART * request.parts.len() as u32).await;
         }
         let upload = key.get_upload_ref(request.upload_id);
         let mut resolved = key.set.resolve_parts(upload).await.ok()?;

@@ -250,7 +250,7 @@ impl Completion {
                 primary_permit.take_if(|_| search.needs_rebuilds(&selected, respondents))
             {
                 // Only a permit covers the memory of an inventory.
-                drop((resolved, selected, manifest));
+                drop((resolved, selected, manifest, early.take()));
                 let transfer = permit.transfer_to_secondary_pool(request.estimate_retained_bytes());
                 transfer.await.map_err(|_| StoreError::NoPermit)?;
                 continue;
