@@ -162,6 +162,14 @@ impl ObjectReader {
         Ok(())
     }
 
+    /// Returns whether read-ahead waits until the consumer's speed is known. A fast consumer then gets
+    /// the rest of a large part as one window, whereas each small one costs every disk a seek or two.
+    fn defers_read_ahead(&self, remainder: &Window) -> bool {
+        self.last_delivery.is_none()
+            && remainder.get_memory_size() > READ_AHEAD_BYTES
+            && self.set.has_seeking_disks()
+    }
+
     fn start_windows(&mut self, is_consumer_waiting: bool) {
         while self.in_flight.len() < MAX_WINDOWS_IN_FLIGHT
             && let Some(mut window) = self.remainder.clone()
@@ -169,6 +177,9 @@ impl ObjectReader {
             let bytes_in_flight =
                 self.in_flight.iter().map(|task| task.reservation.byte_count).sum();
             let is_demand = is_consumer_waiting && self.in_flight.is_empty();
+            if !is_demand && self.defers_read_ahead(&window) {
+                return;
+            }
             let is_whole_part = window.is_whole_part();
             let mut remainder = None;
             let (is_client, resources) = (self.class == IoClass::Client, &self.set.resources);
