@@ -33,6 +33,8 @@ const RESERVED_INODE_COUNT: u64 = 1024;
 const RESERVED_INODE_DIVISOR: u64 = 8;
 /// The kernel shortens a prefetch to the device's largest request, which is rarely less than this.
 const PREFETCH_STEP_BYTES: usize = 256 << 10;
+/// A large read starts with at most this many single commands, each of which may cost a seek.
+const MAX_SINGLE_STEP_COUNT: usize = 4;
 const EXT4_MAGIC: FsWord = 0xef53;
 const XFS_MAGIC: FsWord = 0x5846_5342;
 /// ext4 packs smaller files by itself.
@@ -297,13 +299,21 @@ impl File for LocalFile {
     }
 
     /// A drive that has all commands of the range before it seeks starts with the nearest, and must
-    /// return for the earlier ones. So they are submitted only once its head is at the start.
-    fn start_sequential_read(&self, offset: u64, length: usize) {
-        self.prefetch_range(offset, length.min(PREFETCH_STEP_BYTES));
-        if self.file.read_at(&mut [0], offset).is_ok() {
-            self.prefetch_range(offset, length);
-            let _ = self.file.read_at(&mut [0], offset + length as u64 / 2);
+    /// return for the earlier ones. So they are submitted only once its head is in the range, which is
+    /// after a single command unless another job has moved it away.
+    fn start_sequential_read(&self, offset: u64, length: usize, is_alone: &dyn Fn() -> bool) {
+        for step_offset in (0..length / 2).step_by(PREFETCH_STEP_BYTES).take(MAX_SINGLE_STEP_COUNT)
+        {
+            let start = offset + step_offset as u64;
+            self.prefetch_range(start, PREFETCH_STEP_BYTES);
+            if self.file.read_at(&mut [0], start).is_err() {
+                return;
+            } else if is_alone() {
+                break;
+            }
         }
+        self.prefetch_range(offset, length);
+        let _ = self.file.read_at(&mut [0], offset + length as u64 / 2);
     }
 
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {

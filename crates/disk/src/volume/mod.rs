@@ -122,8 +122,9 @@ pub trait File: Send + Sync + 'static {
     }
 
     /// Has a hard disk read `length` bytes into the page cache with one seek, and returns when half
-    /// of them have arrived. The read that follows reports any error.
-    fn start_sequential_read(&self, _offset: u64, _length: usize) {}
+    /// of them have arrived. The read that follows reports any error. `is_alone` returns whether no other
+    /// job uses the disk.
+    fn start_sequential_read(&self, _offset: u64, _length: usize, _is_alone: &dyn Fn() -> bool) {}
 
     /// Reads `length` bytes that are to be sent to another node.
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {

@@ -130,8 +130,8 @@ impl File for RetryingFile {
         )
     }
 
-    fn start_sequential_read(&self, offset: u64, length: usize) {
-        self.file.start_sequential_read(offset, length);
+    fn start_sequential_read(&self, offset: u64, length: usize, is_alone: &dyn Fn() -> bool) {
+        self.file.start_sequential_read(offset, length, is_alone);
     }
 
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {

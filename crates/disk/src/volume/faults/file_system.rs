@@ -140,8 +140,8 @@ impl File for FaultyFile {
         self.begin_operation(operation)?.read_exact_at(buffer, offset)
     }
 
-    fn start_sequential_read(&self, offset: u64, length: usize) {
-        self.inner.start_sequential_read(offset, length);
+    fn start_sequential_read(&self, offset: u64, length: usize, is_alone: &dyn Fn() -> bool) {
+        self.inner.start_sequential_read(offset, length, is_alone);
     }
 
     fn read_for_sending(&self, offset: u64, length: usize) -> io::Result<FileBytes> {
