@@ -26,9 +26,9 @@ use crate::{
     DeviceErrno, DiskError, DiskLoad, DiskResult, FaultChange, Faults, File, FileSystem, Volume,
 };
 use queue::{JobId, Queue};
-use sync_turn::RegisterTurn;
 
 pub(crate) use slices::{Group, MAX_GROUP_BYTES};
+pub(crate) use sync_turn::RegisterTurn;
 
 /// Only disks that seek get reads of this size, from readers whose read-ahead covers a wait.
 pub const MIN_LARGE_READ_BYTES: u64 = 2 << 20;
@@ -210,7 +210,9 @@ impl DiskIo {
             // only flushes the cache. The volume passes a failure on to the files that were written.
             let _ = file.sync_data();
         }
-        file.start_sequential_read(offset, length);
+        file.start_sequential_read(offset, length, &|| {
+            self.0.queue.lock().count_running_jobs() == 1
+        });
         self.0.queue.lock().allow_next_read();
         self.start_jobs();
     }

@@ -119,15 +119,31 @@ impl Slices {
         self.detector.may_seek() && matches!(self.phase, Phase::Draining(_) | Phase::Syncing)
     }
 
+    /// Returns whether an fsync of the registers would take time from the group of a hard disk.
+    pub fn has_seeking_group(&self) -> bool {
+        self.detector.is_known_to_seek() && self.has_group()
+    }
+
     /// Returns whether an fsync of the registers need not wait for the end of the group, and charges it.
-    pub fn try_interrupt_group(&mut self) -> bool {
-        if !self.detector.is_known_to_seek() || !self.has_group() {
-            return true;
-        }
+    /// [`Self::end_interruption`] must then follow.
+    pub fn try_interrupt_group(&mut self, now: Instant) -> bool {
         // A refusal empties the credit too, so that a steady stream of changes never interrupts.
         let credit = self.interruption_credit_bytes.checked_sub(MIN_SLICE_BYTES);
         self.interruption_credit_bytes = credit.unwrap_or(0);
-        credit.is_some()
+        credit.inspect(|_| self.pacer.begin_hold(now)).is_some()
+    }
+
+    /// `has_synced` is false if no register has changed, which costs the disk nothing.
+    pub fn end_interruption(&mut self, has_synced: bool, now: Instant) {
+        self.pacer.end_hold(has_synced, now);
+        if !has_synced {
+            self.add_interruption_credit(MIN_SLICE_BYTES);
+        }
+    }
+
+    fn add_interruption_credit(&mut self, byte_count: u64) {
+        self.interruption_credit_bytes =
+            MAX_GROUP_BYTES.min(self.interruption_credit_bytes + byte_count);
     }
 
     pub fn has_group(&self) -> bool {
@@ -154,11 +170,10 @@ impl Slices {
         match &mut self.group {
             Some(group) if transfer.is_write() => {
                 group.written_bytes += size;
-                self.interruption_credit_bytes =
-                    MAX_GROUP_BYTES.min(self.interruption_credit_bytes + size);
                 self.slice_bytes += size + seek_cost;
                 self.has_cached_writes = true;
                 self.pacer.record_write(size, now);
+                self.add_interruption_credit(size);
             }
             Some(group) => {
                 group.read_bytes += size + SEEK_COST_BYTES;

@@ -19,9 +19,36 @@ const REGISTER_TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// Once its group is due, only metadata jobs start until this is dropped.
 pub(crate) struct SyncTurn<'a>(&'a DiskIo);
 
-/// The group that has granted it keeps the transfers paused until this is dropped.
-pub(crate) struct RegisterTurn {
-    _sender: oneshot::Sender<()>,
+/// Permits one fsync of the registers. Transfers are limited until it is dropped.
+pub(crate) enum RegisterTurn {
+    Immediate,
+    /// The fsync runs in the middle of a group.
+    Interruption(Interruption),
+    /// The group has ended, and keeps the transfers paused.
+    AfterGroup {
+        _sender: oneshot::Sender<()>,
+    },
+}
+
+pub(crate) struct Interruption {
+    io: DiskIo,
+    has_synced: bool,
+}
+
+impl RegisterTurn {
+    /// Records that the fsync has run, and thereby emptied the drive's cache.
+    pub fn record_sync(&mut self) {
+        if let Self::Interruption(interruption) = self {
+            interruption.has_synced = true;
+        }
+    }
+}
+
+impl Drop for Interruption {
+    fn drop(&mut self) {
+        self.io.0.queue.lock().slices.end_interruption(self.has_synced, Instant::now());
+        self.io.start_jobs();
+    }
 }
 
 impl DiskIo {
@@ -58,24 +85,28 @@ impl DiskIo {
 
     /// Returns when the registers may be fsynced. Under a steady stream of changes, a hard disk does that
     /// once at the end of each group, and keeps its transfers paused until the result is dropped.
-    pub(crate) async fn wait_for_register_turn(&self) -> Option<RegisterTurn> {
+    pub(crate) async fn wait_for_register_turn(&self) -> RegisterTurn {
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = self.0.queue.lock();
-            if queue.slices.try_interrupt_group() {
-                return None;
+            if !queue.slices.has_seeking_group() {
+                return RegisterTurn::Immediate;
+            } else if queue.slices.try_interrupt_group(Instant::now()) {
+                let interruption = Interruption { io: self.clone(), has_synced: false };
+                return RegisterTurn::Interruption(interruption);
             }
             *self.0.register_request.lock() = Some(sender);
         }
         self.expedite_sync();
-        timeout(REGISTER_TURN_TIMEOUT, receiver).await.ok()?.ok()
+        let granted = timeout(REGISTER_TURN_TIMEOUT, receiver).await;
+        granted.ok().and_then(Result::ok).unwrap_or(RegisterTurn::Immediate)
     }
 
     /// Lets the registers be fsynced if they wait for that, and returns afterwards.
     pub(crate) async fn grant_register_turn(&self) {
         let Some(request) = self.0.register_request.lock().take() else { return };
         let (_sender, receiver) = oneshot::channel();
-        _ = request.send(RegisterTurn { _sender });
+        _ = request.send(RegisterTurn::AfterGroup { _sender });
         _ = receiver.await;
     }
 

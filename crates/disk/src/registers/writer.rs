@@ -102,7 +102,7 @@ async fn run_writer(
         if queue.recv_many(&mut operations, MAX_BATCH_SIZE).await == 0 {
             return;
         }
-        let _turn = io.wait_for_register_turn().await;
+        let mut turn = io.wait_for_register_turn().await;
         let remaining_count = MAX_BATCH_SIZE - operations.len();
         operations.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(remaining_count));
         let (database, space) = (database.clone(), space.clone());
@@ -111,7 +111,8 @@ async fn run_writer(
             let result = database.write_batch(file_system, |batch| {
                 let results = operations.into_iter().map(|operation| operation(batch));
                 let completions = results.collect::<Result<Vec<_>, _>>()?;
-                Ok((completions, std::mem::take(&mut batch.changed_registers)))
+                let needs_sync = !batch.updates.is_empty();
+                Ok((completions, std::mem::take(&mut batch.changed_registers), needs_sync))
             });
             // Only the file system knows how many of a checkpoint's pages were new.
             if database.file.get_written_bytes() != written_bytes
@@ -121,7 +122,10 @@ async fn run_writer(
             }
             result
         });
-        if let Ok((completions, changed_registers)) = commit.await {
+        if let Ok((completions, changed_registers, has_synced)) = commit.await {
+            if has_synced {
+                turn.record_sync();
+            }
             completions.into_iter().for_each(|complete| complete());
             if !changed_registers.is_empty() {
                 // Sending fails only while there is no subscriber.

@@ -275,6 +275,29 @@ fn urgent_syncs_end_each_group_after_one_slice() {
 }
 
 #[test]
+fn fsync_of_the_registers_holds_writes_and_leaves_the_cache_short_for_the_next() {
+    let mut model = Model::create_saturated();
+    for index in 0..6 {
+        assert!(model.queue.slices.try_interrupt_group(model.now));
+        let synced_at = model.occupy_drive(2 * SEEK_TIME);
+        assert!(index == 0 || synced_at - model.now < 150 * STEP, "{:?}", synced_at - model.now);
+        model.advance_time(synced_at - model.now);
+        assert!(model.busy_until <= model.now + COMMIT_TIME, "a write has started");
+        model.queue.slices.end_interruption(true, model.now);
+        model.advance_time(COMMIT_TIME + STEP);
+        assert!(model.busy_until > model.now + COMMIT_TIME / 2, "the writes have not resumed");
+    }
+}
+
+#[test]
+fn stuck_fsync_of_the_registers_holds_writes_only_for_its_timeout() {
+    let mut model = Model::create_saturated();
+    assert!(model.queue.slices.try_interrupt_group(model.now));
+    model.advance_time(SECOND);
+    assert!(model.advance_time(20 * SECOND).compute_write_share(20 * SECOND) > 0.9);
+}
+
+#[test]
 fn small_read_waits_neither_for_a_group_nor_for_large_reads() {
     let mut model = Model::create_saturated();
     for _ in 0..50 {

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 
 use super::*;
 use crate::disk::uploads::writer::{BUFFER_BUDGET_BYTES, BUFFER_RESERVE_BYTES};
+use crate::io::RegisterTurn;
 use crate::io::{Request, Transfer};
 use crate::tests::fixture::{Fixture, UPLOAD, encode_part, open_disk, wait_until};
 use crate::{DiskIo, Faults, Volume};
@@ -219,8 +220,12 @@ async fn frequent_register_changes_wait_for_the_end_of_the_group() {
     let fixture = Fixture::new().await;
     let (disk, is_synced) = (&fixture.disk, Arc::new(AtomicBool::new(false)));
     open_group_on_hard_disk(disk).await;
-    for _ in 0..8 {
-        assert!(matches!(disk.0.io.wait_for_register_turn().now_or_never(), Some(None)));
+    // Only the turns with an fsync count.
+    for has_synced in [false, true].repeat(8) {
+        let mut turn = disk.0.io.wait_for_register_turn().now_or_never().unwrap();
+        if has_synced {
+            turn.record_sync();
+        }
     }
     let mut turn = Box::pin(disk.0.io.wait_for_register_turn());
     assert!((&mut turn).now_or_never().is_none());
@@ -230,7 +235,8 @@ async fn frequent_register_changes_wait_for_the_end_of_the_group() {
         Ok(())
     });
     drop(pending);
-    let turn = turn.await.expect("the group grants the turn");
+    let turn = turn.await;
+    assert!(matches!(turn, RegisterTurn::AfterGroup { .. }));
     assert!(is_synced.load(SeqCst) && disk.0.io.is_busy_seeking());
     drop(turn);
     wait_until(|| !disk.0.io.is_busy_seeking()).await;
