@@ -83,6 +83,11 @@ impl DiskIo {
         self.start_jobs();
     }
 
+    #[cfg(test)]
+    pub(crate) fn is_sync_urgent(&self) -> bool {
+        self.0.queue.lock().slices.is_sync_urgent
+    }
+
     /// Returns when the registers may be fsynced. Under a steady stream of changes, a hard disk does that
     /// once at the end of each group, and keeps its transfers paused until the result is dropped.
     pub(crate) async fn wait_for_register_turn(&self) -> RegisterTurn {

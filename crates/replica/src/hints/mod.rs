@@ -34,7 +34,12 @@ impl DiskHandler<OfferHints> for Replica {
 impl DiskHandler<AwaitHints> for Replica {
     async fn handle_call(self: &Arc<Self>, call: AwaitHints) -> DiskResult<Option<Duration>> {
         let writes = self.disk.get_report().writes;
-        Ok(self.hint_offers.lock().await_upload(call.upload, call.timeout, writes))
+        let backlog = self.hint_offers.lock().await_upload(call.upload, call.timeout, writes);
+        // Short groups would slow a disk down that has more hints to write.
+        if backlog.is_some() && !self.hint_offers.lock().has_waiting_hints(call.upload) {
+            self.disk.expedite_commits(call.upload);
+        }
+        Ok(backlog)
     }
 }
 

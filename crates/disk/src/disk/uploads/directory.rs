@@ -26,6 +26,8 @@ pub struct Directory {
     pub lock: Arc<tokio::sync::Mutex<()>>,
     pub state: Mutex<DirectoryState>,
     pub writer_finished: watch::Sender<()>,
+    /// Has one receiver for each written shard that waits for the fsync of its group.
+    pub unsynced_shards: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -50,6 +52,7 @@ impl Directory {
             lock: Arc::default(),
             state: Mutex::default(),
             writer_finished: watch::Sender::default(),
+            unsynced_shards: watch::Sender::default(),
         }
     }
 

@@ -85,6 +85,16 @@ impl GroupCommit {
 }
 
 impl Disk {
+    /// Ends the current group early if it has a shard or a commit of `upload`, for which a client waits.
+    pub fn expedite_commits(&self, upload: UploadRef) {
+        let uploads = &self.0.uploads;
+        if uploads.get_directory(upload).unsynced_shards.receiver_count() > 0
+            || uploads.group_commit.state.lock().directories.contains_key(&upload)
+        {
+            self.0.io.expedite_sync();
+        }
+    }
+
     /// Has the next group commit `directory`. Returns false instead if the caller should do that now.
     pub(super) fn join_next_group(&self, directory: &Arc<Directory>) -> bool {
         let is_busy = self.0.io.is_busy_seeking();

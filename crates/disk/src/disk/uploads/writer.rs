@@ -285,6 +285,7 @@ impl ShardWriter {
             if self.shard.directory.is_awaited() {
                 self.shard.disk.0.io.expedite_sync();
             }
+            let _guard = self.shard.directory.unsynced_shards.subscribe();
             Some(pending.wait_until_synced().await?)
         };
         Ok(StagedShard { shard: self.shard, part, requester })

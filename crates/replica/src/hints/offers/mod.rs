@@ -199,6 +199,12 @@ impl HintOffers {
         self.awaited.contains_key(&upload)
     }
 
+    /// Returns whether a gateway has hints of `upload` that the disk has not granted yet.
+    pub fn has_waiting_hints(&self, upload: UploadRef) -> bool {
+        let mut offered = self.offers.values().filter_map(|offer| offer.uploads.get(&upload));
+        offered.any(|offered| offered.waiting.count > 0)
+    }
+
     fn find_wait_start(&self, upload: UploadRef) -> Option<Instant> {
         Some(self.awaited.get(&upload)?.first_requested_at)
     }

@@ -216,6 +216,36 @@ async fn manifest_is_fsynced_with_its_group_and_leaves_no_file_if_that_fails() {
 }
 
 #[tokio::test]
+async fn group_is_expedited_only_for_an_upload_that_waits_for_it() {
+    for has_shard in [false, true] {
+        let fixture = Fixture::new().await;
+        let (disk, (part, shard)) = (&fixture.disk, encode_part(1, 0, PART_SIZE));
+        let mut writer = fixture.create_writer(&part).unwrap();
+        writer.append(shard).await.unwrap();
+        // No task ends the group.
+        disk.0.uploads.group_commit.state.lock().has_task = true;
+        open_group_on_hard_disk(disk).await;
+        disk.expedite_commits(UPLOAD);
+        assert!(!disk.0.io.is_sync_urgent());
+
+        let wait_for_group = async {
+            match has_shard {
+                true => writer.stage(part).await.map(drop),
+                false => disk.commit_marker(UPLOAD, part).await,
+            }
+        };
+        let is_expedited = || {
+            disk.expedite_commits(UPLOAD);
+            disk.0.io.is_sync_urgent()
+        };
+        tokio::select! {
+            result = wait_for_group => panic!("the group has ended with {result:?}"),
+            () = wait_until(is_expedited) => {}
+        }
+    }
+}
+
+#[tokio::test]
 async fn frequent_register_changes_wait_for_the_end_of_the_group() {
     let fixture = Fixture::new().await;
     let (disk, is_synced) = (&fixture.disk, Arc::new(AtomicBool::new(false)));
