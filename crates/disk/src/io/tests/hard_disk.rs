@@ -252,14 +252,15 @@ fn write_runs_alone_until_it_ends_or_has_had_half_of_its_time() {
     let mut model = Model::new();
     model.submit_jobs(WRITE, 100);
     model.advance_time(10 * SECOND);
-    model.submit_jobs(WRITE, 3);
+    // The pacer would delay the third of three whole shards.
+    model.submit_jobs((IoClass::Client, Transfer::GroupedWrite(SHARD_SIZE / 2)), 3);
     let (first, _) = model.queue.start_job(model.now).unwrap();
     assert!(model.queue.start_job(model.now).is_none());
     model.queue.finish_job(first, true, model.now);
     assert!(model.queue.start_job(model.now).is_some());
     assert!(model.queue.start_job(model.now).is_none());
     let wake_at = model.queue.wake_at.unwrap();
-    assert!((15 * STEP..21 * STEP).contains(&(wake_at - model.now)), "{:?}", wake_at - model.now);
+    assert!((8 * STEP..11 * STEP).contains(&(wake_at - model.now)), "{:?}", wake_at - model.now);
     assert!(model.queue.start_job(wake_at).is_some());
 }
 
