@@ -110,6 +110,33 @@ async fn new_cluster_gets_every_version_of_a_lost_one_with_its_attributes() -> R
 }
 
 #[tokio::test]
+async fn manifest_of_a_refused_complete_is_neither_restored_nor_exported() -> Result<()> {
+    let (cluster, client) = &start_cluster().await?;
+    client.put_object(BUCKET, "frame", "published").await?;
+    let upload = client.create_upload(BUCKET, "frame").await?;
+    let etag = client.upload_part(&upload, 1, Content::new(1, 100 * KIB)).await?.etag;
+    let part = format!("<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>");
+    let request = (upload.build_request(Method::POST).with_header("if-none-match", "*"))
+        .with_body(format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"));
+    // Complete sends the manifest only while it waits for the register.
+    cluster.set_fault("all", "--sync-time 50ms").await?;
+    wait_until("each disk has the manifest", || async {
+        assert_eq!(client.send(&request).await.unwrap_err().get_code(), "PreconditionFailed");
+        Ok(cluster.find_files("manifest").len() == 12)
+    })
+    .await?;
+
+    let old_disks = &replace_disks(cluster, 0..5, "old").await?;
+    reset_set(cluster).await?;
+    check_salvage(cluster, old_disks, "--export --yes", (0, "no version that the cluster lacks"))
+        .await?;
+    assert!(read_index(client).await?.is_empty());
+    assert_eq!(client.get_object(BUCKET, "frame").await?, "published");
+    assert_eq!(list_versions(client).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn copy_of_an_empty_multipart_object_has_its_etag_checksum_and_part() -> Result<()> {
     let (lost_cluster, client) = &start_cluster().await?;
     let upload = client.create_upload(BUCKET, "empty").await?;

@@ -45,7 +45,8 @@ pub(super) struct DrainCopy<'a> {
     /// Has one permit for each free byte of the pipeline.
     pipeline: Semaphore,
     progress: Mutex<CopyProgress>,
-    /// The published uploads that an earlier pass has copied. They get no further shards.
+    /// The uploads with a manifest that an earlier pass has copied. Only one whose Complete has failed can
+    /// get further shards, and the target fetches those after the commit.
     finished_uploads: Mutex<BTreeSet<UploadRef>>,
 }
 
