@@ -165,10 +165,14 @@ fn describe_impact(impact: StopImpact, min_holders: usize) -> Option<String> {
     if impact.has_pending_checks {
         return Some("the disks are still checking recent objects".to_owned());
     }
-    let fewest = impact.fewest_holders.map(|count| format!(" (as few as {count})"));
+    // An upload counts with no holder until it is examined.
+    let (verb, fewest) = match impact.fewest_holders {
+        Some(0) => ("are not known to keep", None),
+        count => ("would have fewer than", count.map(|count| format!(" (as few as {count})"))),
+    };
     (object_count + upload_count > 0).then(|| {
         format!(
-            "{object_count} objects and {upload_count} open uploads would have fewer than \
+            "{object_count} objects and {upload_count} open uploads {verb} \
              {min_holders} live holders{}, until repair restores others",
             fewest.unwrap_or_default()
         )

@@ -8,7 +8,7 @@ use barrow_disk::DiskResult;
 use barrow_protocol::messages::{AssessStop, MissingHolders, StopImpact};
 use barrow_protocol::reports::Availability;
 use barrow_replica::DiskHandler;
-use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId};
+use barrow_types::{MemberSet, READ_QUORUM, RegisterId, UploadId, UploadRef};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -45,6 +45,21 @@ fn list_object_copies(scan: &SetScan, awaited: &BTreeSet<UploadId>) -> Vec<Copie
 }
 
 impl MaintainedReplica {
+    /// Has the members write the hints of `upload` first, if its `parts` would prevent the stop without
+    /// them. Those members are then expected to get their shards.
+    async fn expedite_needed_hints(
+        &self,
+        call: &AssessStop,
+        upload: UploadRef,
+        parts: &mut [Copies],
+    ) {
+        let blocking = parts.iter().filter(|it| is_affected(call, it.expected, it.possible));
+        let lacking = blocking.fold(MemberSet::EMPTY, |members, it| members | !it.expected);
+        let members = (lacking & call.members) - call.stopping;
+        let (hinted, _) = self.set.expedite_hints(upload, members, PROGRESS_TIMEOUT).await;
+        parts.iter_mut().for_each(|copies| copies.expected = copies.expected | hinted);
+    }
+
     /// A stop changes nothing for a lost object. The search ends at the first one with too few
     /// holders that may not be lost, because that prevents the stop.
     async fn remove_lost_objects(&self, scan: &mut SetScan) {
@@ -74,7 +89,7 @@ impl MaintainedReplica {
 impl DiskHandler<AssessStop> for MaintainedReplica {
     async fn handle_call(self: &Arc<Self>, call: AssessStop) -> DiskResult<StopImpact> {
         let suspects = self.fetch_suspects(call.members).await;
-        let (barrier, mut previous) = (Instant::now(), None);
+        let (barrier, mut previous, mut was_blocked) = (Instant::now(), None, false);
         let describe_uploads = |live| {
             let tracker = self.backfill.tracker.lock();
             (
@@ -89,7 +104,13 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
                 Some(barrier),
                 describe_uploads,
             );
-            let ((uploads, has_all_uploads), mut scan) = scan.await?;
+            let ((mut uploads, has_all_uploads), mut scan) = scan.await?;
+            join_all(
+                uploads
+                    .iter_mut()
+                    .map(|(upload, parts)| self.expedite_needed_hints(&call, *upload, parts)),
+            )
+            .await;
             self.exclude_suspects(&mut scan, &suspects).await?;
             self.remove_lost_objects(&mut scan).await;
             let has_all_keys = has_all_uploads && scan.has_recent_objects(self.member);
@@ -101,8 +122,10 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             let confirmed_count = (scan.audited - scan.unconfirmed - call.stopping).len();
             let awaits_confirmation = confirmed_count < call.min_holders
                 && (scan.audited - call.stopping).len() >= call.min_holders;
+            // One scan can miss a hint that is not offered yet, or that has arrived just after it.
+            let is_blocked = copies.iter().any(|it| is_affected(&call, it.expected, it.possible));
             let is_decided = !(awaits_confirmation || copies.iter().any(has_too_few))
-                || copies.iter().any(|it| is_affected(&call, it.expected, it.possible));
+                || is_blocked && was_blocked;
             if is_decided || !has_all_keys || barrier.elapsed() >= PROGRESS_TIMEOUT {
                 let holders =
                     copies.iter().map(|it| it.durable).chain([scan.audited - scan.unconfirmed]);
@@ -117,8 +140,8 @@ impl DiskHandler<AssessStop> for MaintainedReplica {
             // An upload may be published before its shards are durable.
             let is_unfinished =
                 |parts: &[Copies]| parts.iter().any(|it| it.durable != MemberSet::ALL);
-            awaited.extend(uploads.iter().filter(|it| is_unfinished(&it.1)).map(|it| it.0));
-            previous = Some(awaited);
+            awaited.extend(uploads.iter().filter(|it| is_unfinished(&it.1)).map(|it| it.0.id));
+            (previous, was_blocked) = (Some(awaited), is_blocked);
             sleep(PROGRESS_POLL_INTERVAL).await;
         }
     }

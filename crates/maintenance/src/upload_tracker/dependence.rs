@@ -1,6 +1,6 @@
 //! Finds the members on which open uploads depend.
 
-use barrow_types::{MemberSet, READ_QUORUM, UploadId, UploadRef};
+use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
 use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
@@ -25,7 +25,7 @@ impl Tracker {
         live: MemberSet,
         barrier: Instant,
         suspects: &Suspects,
-    ) -> Vec<(UploadId, Vec<Copies>)> {
+    ) -> Vec<(UploadRef, Vec<Copies>)> {
         let list_copies = |(&upload, entry): (&UploadRef, &Entry)| {
             let examined = entry.select_examined(&self.members, barrier) & live;
             let unsuspected = live - suspects.select_members(upload);
@@ -49,7 +49,7 @@ impl Tracker {
             let unknown = Copies { durable: examined, expected: live, possible: MemberSet::ALL };
             let mut copies: Vec<_> = copies.chain([unknown]).collect();
             copies.dedup();
-            (upload.id, copies)
+            (upload, copies)
         };
         self.entries.iter().map(list_copies).collect()
     }

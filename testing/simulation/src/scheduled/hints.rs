@@ -14,7 +14,7 @@ use barrow_types::UploadRef;
 use tokio::time::{Instant, sleep};
 
 use super::holder_counts::sample_status;
-use super::status::{SECOND, Upload};
+use super::status::{SECOND, Upload, can_stop_node};
 use super::{ONE_SET, delay_calls, delay_method, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::wait::wait_until;
@@ -120,6 +120,21 @@ fn gateway_with_a_slow_link_does_not_keep_repair_from_rebuilding_its_hints() -> 
         let started_at = Instant::now();
         wait_for_twelve_holders(workload).await?;
         ensure!(started_at.elapsed() < 25 * SECOND, "repair took {:?}", started_at.elapsed());
+        Ok(())
+    })
+}
+
+#[test]
+fn can_stop_waits_for_a_hint_that_permits_the_stop() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let (upload, _) = store_part_without_member(workload, 100).await?;
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let part = gateway.list_parts(key, upload.1).await?.parts.remove(0);
+        let path = UploadFile::Shard(part).get_path(UploadRef::new(key, upload.1));
+        start_delayed_delivery(workload, 29 * SECOND / 10).await?;
+        ensure!(can_stop_node(world, 11, 11).await?, "the check has not waited for the hint");
+        ensure!(world.sets[0].find_copies(&path).len() == 12, "the hint has not arrived");
         Ok(())
     })
 }
