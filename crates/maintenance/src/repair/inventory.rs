@@ -12,7 +12,7 @@ use barrow_disk::{DiskResult, IoClass};
 use barrow_protocol::records::{FileRetention, HeldObject};
 use barrow_set_client::Worker;
 use barrow_types::version::Feature;
-use barrow_types::{MemberSet, ObjectData, PartInfo, RegisterId, UploadRef};
+use barrow_types::{MemberSet, ObjectData, PartInfo, READ_QUORUM, RegisterId, UploadRef};
 use tokio::time::{sleep, timeout};
 
 use super::batch::run_batch;
@@ -198,12 +198,19 @@ async fn check_object(
             return Ok(None);
         }
     }
+    // A disk that has missed a few parts of a master has the others. A task keeps its own count.
+    let mut stored_size = 0;
+    if !is_recorded && object.etag.part_count > Some(1) && !replica.repair_queue.has_task(register)
+    {
+        let inventory = replica.disk.get_unsynced_inventory(upload).await.unwrap_or_default();
+        stored_size = inventory.committed.iter().map(|part| part.size).sum();
+    }
     let lacking =
         !holders.get_members() | MemberSet::from_iter((!is_holder).then_some(replica.member));
     let result = CheckResult {
         upload,
         other_uploads: Vec::new(),
-        object_size: object.size,
+        pending_bytes: object.size.saturating_sub(stored_size) / READ_QUORUM as u64,
         lacking,
         needs_repair: !is_holder,
         is_damaged: is_recorded && !is_holder,

@@ -3,7 +3,8 @@
 //! Each disk repairs itself. Its copy of the set's registers names every object that it should
 //! hold, so the need follows from durable state, no coordinator is elected, and no shard is rebuilt
 //! twice. `inventory` compares the registers with the files and keeps the differences in a [`RepairQueue`].
-//! `rounds` orders them by the holders that remain, and `object` rebuilds them.
+//! `rounds` orders them by the holders that remain, and `object` rebuilds them, as many shards at a time
+//! as `window` allows.
 
 mod batch;
 mod interrupted;
@@ -12,6 +13,7 @@ pub(crate) mod object;
 mod outages;
 mod pass;
 pub(crate) mod rounds;
+mod window;
 
 use std::sync::Arc;
 

@@ -3,7 +3,7 @@
 use std::future::ready;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use barrow_disk::{DiskError, DiskResult, Inventory, IoClass};
+use barrow_disk::{DiskError, DiskResult, IoClass};
 use barrow_erasure::PartLayout;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{HeldObject, ManifestReceipts};
@@ -14,13 +14,14 @@ use barrow_types::{
     WRITE_QUORUM,
 };
 use futures::{StreamExt, stream};
+use tokio::time::timeout_at;
 
 use super::inventory::discard_damaged_shards;
-use super::rounds::{MAX_SHARDS_IN_FLIGHT, Round};
+use super::rounds::Round;
 use crate::repair_queue::Lane;
 
-/// Smaller shards are limited only by the number of objects, and of shards for each.
-const MIN_COUNTED_SHARD_BYTES: u64 = 1 << 20;
+/// The shards of one object that are rebuilt or wait for the window. They fill a hard disk's group.
+const MAX_SHARDS_IN_FLIGHT: usize = 32;
 /// A retry ends after this many parts in a row have failed, and any other attempt after one.
 const MAX_FAILED_PART_COUNT: usize = 16;
 
@@ -47,6 +48,8 @@ pub struct ObjectRepair<'a> {
     round: &'a Round<'a>,
     /// That of the key or, for a flushed noncurrent version, its own.
     register: RegisterId,
+    /// The object's position in the round.
+    rank: usize,
     upload: UploadRef,
     /// A member that lacks any object of a register is reported to lack all of them.
     shares_register: bool,
@@ -58,13 +61,14 @@ impl<'a> ObjectRepair<'a> {
     pub(crate) async fn repair_object(
         round: &'a Round<'a>,
         register: RegisterId,
+        rank: usize,
     ) -> Result<Outcome, RepairError> {
         let (held, unflushed) = round.replica.read_local_objects(register).await?;
         let shares_register = held.iter().len() + unflushed.len() > 1;
         let mut combined = Ok(Outcome::Finished);
         for HeldObject { upload, object, .. } in held.into_iter().chain(unflushed) {
             let result =
-                Self { round, register, upload, shares_register }.repair_files(&object).await;
+                Self { round, register, rank, upload, shares_register }.repair_files(&object).await;
             combined = combine_results(combined, result);
         }
         combined
@@ -84,10 +88,22 @@ impl<'a> ObjectRepair<'a> {
 
         let encoded_manifest = replica.set.fetch_encoded_manifest(upload, *hash).await?;
         let manifest = Manifest::from_bytes(&encoded_manifest).map_err(StoreError::from)?;
-        if self.rebuild_missing_shards(&manifest).await? == Outcome::Unfinished {
-            return Ok(Outcome::Unfinished);
+        // An audit costs seeks, and a master takes many rounds. Storing the manifest audits the shards
+        // anyway, so only a failure causes another.
+        let mut has_failed = self.round.lane == Lane::Retry;
+        loop {
+            if has_failed {
+                self.audit_existing_shards(&manifest).await?;
+            }
+            if self.rebuild_missing_shards(&manifest).await? == Outcome::Unfinished {
+                return Ok(Outcome::Unfinished);
+            }
+            match replica.disk.store_manifest(upload, encoded_manifest.clone()).await {
+                Ok(_) => break,
+                Err(error) if has_failed => return Err(error.into()),
+                Err(_) => has_failed = true,
+            }
         }
-        replica.disk.store_manifest(upload, encoded_manifest).await?;
         if holders.0[replica.member] != Some(replica.disk.get_incarnation()) {
             let starts = replica.extend_catch_up(WRITE_QUORUM).await?;
             let mut receipts = ManifestReceipts::new(replica.set.id, *hash);
@@ -105,7 +121,7 @@ impl<'a> ObjectRepair<'a> {
     /// Each retry starts at a random part, so that parts which cannot be rebuilt do not stop the others.
     async fn rebuild_missing_shards(&self, manifest: &Manifest) -> Result<Outcome, RepairError> {
         let replica = self.round.replica;
-        let inventory = self.audit_existing_shards(manifest).await?;
+        let inventory = replica.disk.get_inventory(self.upload).await?;
         let is_missing = |part: &&PartInfo| inventory.committed.binary_search(part).is_err();
         let mut missing: Vec<_> = manifest.parts.iter().filter(is_missing).cloned().collect();
         replica
@@ -135,26 +151,26 @@ impl<'a> ObjectRepair<'a> {
         combined
     }
 
-    /// Discards the listed shards that cannot be reused, and returns what the disk has then.
-    async fn audit_existing_shards(&self, manifest: &Manifest) -> DiskResult<Inventory> {
+    /// Discards the listed shards that cannot be reused.
+    async fn audit_existing_shards(&self, manifest: &Manifest) -> DiskResult<()> {
         let (replica, upload) = (self.round.replica, self.upload);
         let inventory = replica.disk.get_inventory(upload).await?;
         let mut existing = manifest.parts.clone();
         existing.retain(|part| inventory.committed.binary_search(part).is_ok());
         if existing.is_empty() {
-            return Ok(inventory);
+            return Ok(());
         }
-        discard_damaged_shards(replica, upload, existing).await?;
-        replica.disk.get_inventory(upload).await
+        discard_damaged_shards(replica, upload, existing).await
     }
 
     async fn rebuild_shard(&self, part: PartInfo) -> Result<Outcome, RepairError> {
-        let (Round { replica, scan, .. }, upload) = (self.round, self.upload);
-        let is_counted = get_shard_length(&part) >= MIN_COUNTED_SHARD_BYTES;
-        let _permit = self.round.shard_permits.acquire_many(is_counted.into()).await;
-        if !self.round.may_continue(self.register) {
+        let (Round { replica, scan, window, deadline, .. }, upload) = (self.round, self.upload);
+        let permit =
+            timeout_at(*deadline, window.acquire_permit(self.rank, get_shard_length(&part)));
+        let Some(permit) = permit.await.ok().filter(|_| self.round.may_continue(self.register))
+        else {
             return Ok(Outcome::Unfinished);
-        }
+        };
         let own = MemberSet::from_iter([replica.member]);
         let holders = match self.shares_register {
             true => scan.lock().live - own,
@@ -166,7 +182,12 @@ impl<'a> ObjectRepair<'a> {
             optional_targets: lacking_peers - replica.set.get_health().slow,
             ..Rebuild::new(upload, &part, holders, own, IoClass::Repair)
         };
-        match replica.set.rebuild_missing_shards(rebuild).await {
+        let result = replica.set.rebuild_missing_shards(rebuild).await;
+        // A shard that was not claimed has waited in no disk's queue.
+        if result.as_ref().ok().is_none_or(|it| !(it.rebuilt | it.failed).is_empty()) {
+            permit.record_duration();
+        }
+        match result {
             Ok(outcome) if outcome.failed.contains(replica.member) => {
                 Err(match replica.disk.get_report().is_full {
                     true => DiskError::Full.into(),

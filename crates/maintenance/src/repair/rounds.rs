@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::object::{ObjectRepair, Outcome};
+use super::window::RebuildWindow;
 use crate::maintained::MaintainedReplica;
 use crate::repair_queue::{Check, Lane, MAX_BACKLOG, Task};
 use crate::set_scan::SetScan;
@@ -32,17 +33,14 @@ const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
 /// many small objects share their register commits, and large ones are finished four at a time.
 const PERMIT_COUNT: usize = 64;
 const BYTES_PER_PERMIT: u64 = 512 << 10;
-/// The shards that a round rebuilds at a time. A quarter of them read, within the node's memory for
-/// rebuilds. The others fill the group that the disk commits next.
-pub(super) const MAX_SHARDS_IN_FLIGHT: usize = 32;
 
 /// A regular round starts at the deadline of the previous one, whose last shards take seconds on a busy
 /// hard disk. The claims on those shards keep the two rounds apart.
 pub async fn run_rounds(replica: &MaintainedReplica, lane: Lane) {
     let worker = &replica.workers.register_worker("repair");
-    let (turn, shard_permits) = (&Semaphore::new(1), &Semaphore::new(MAX_SHARDS_IN_FLIGHT));
+    let (turn, window) = (&Semaphore::new(1), &RebuildWindow::default());
     let overlap_count = if lane == Lane::Regular { 2 } else { 1 };
-    let run_loop = |_| run_rounds_in_turn(replica, lane, worker, turn, shard_permits);
+    let run_loop = |_| run_rounds_in_turn(replica, lane, worker, turn, window);
     join_all((0..overlap_count).map(run_loop)).await;
 }
 
@@ -51,7 +49,7 @@ async fn run_rounds_in_turn(
     lane: Lane,
     worker: &Worker,
     turn: &Semaphore,
-    shard_permits: &Semaphore,
+    window: &RebuildWindow,
 ) {
     loop {
         let mut turn = turn.acquire().await.ok();
@@ -62,7 +60,7 @@ async fn run_rounds_in_turn(
             check_urgent_objects(replica, &scan);
         }
         let deadline = started_at + ROUND_DURATION;
-        let round = Round { replica, lane, scan: scan.into(), shard_permits, worker, deadline };
+        let round = Round { replica, lane, scan: scan.into(), window, worker, deadline };
         let release_turn = async {
             sleep_until(deadline).await;
             turn = None;
@@ -131,22 +129,26 @@ async fn wait_for_due_tasks(
     }
 }
 
-/// Puts the objects with the fewest live holders first. Members break ties differently, so that
-/// two of them rarely change one register at once.
-fn sort_by_urgency<T>(tasks: &mut [(RegisterId, T)], scan: &SetScan, member: MemberIndex) {
-    tasks.sort_by_cached_key(|&(register, _)| {
-        (scan.get_sources(register).len(), register.0[register.0.len() - 1 - member])
-    });
+/// Returns the key of an object's order. Those with the fewest live holders are first, and of them those
+/// that gain a holder soonest. Members break ties differently, so that two of them rarely change one
+/// register at once.
+fn compute_urgency_key(
+    register: RegisterId,
+    pending_bytes: u64,
+    scan: &SetScan,
+    member: MemberIndex,
+) -> impl Ord + use<> {
+    let size_class = (pending_bytes / BYTES_PER_PERMIT).checked_ilog2();
+    (scan.get_sources(register).len(), size_class, register.0[register.0.len() - 1 - member])
 }
 
 pub struct Round<'a> {
     pub replica: &'a MaintainedReplica,
     pub lane: Lane,
     pub scan: Mutex<SetScan>,
-    /// Only the shards of large parts take one.
-    pub shard_permits: &'a Semaphore,
+    pub window: &'a RebuildWindow,
     worker: &'a Worker,
-    deadline: Instant,
+    pub deadline: Instant,
 }
 
 impl Round<'_> {
@@ -185,7 +187,12 @@ impl Round<'_> {
     async fn run_tasks(&self, mut tasks: Vec<(RegisterId, Task)>) -> usize {
         tasks.retain(|&(register, _)| self.may_continue(register));
         match self.lane {
-            Lane::Regular => sort_by_urgency(&mut tasks, &self.scan.lock(), self.replica.member),
+            Lane::Regular => {
+                let (scan, member) = (&self.scan.lock(), self.replica.member);
+                tasks.sort_by_cached_key(|&(id, task)| {
+                    compute_urgency_key(id, task.pending_bytes, scan, member)
+                });
+            }
             // Every task gets its turn, and those that may succeed now get theirs first.
             Lane::Retry => {
                 tasks.sort_by_cached_key(|&(id, task)| (self.lacks_sources(id), task.due_at))
@@ -193,7 +200,7 @@ impl Round<'_> {
         }
         let task_count = tasks.len();
         let permits = &Semaphore::new(PERMIT_COUNT);
-        let run_task = |(register, task): (RegisterId, Task)| async move {
+        let run_task = |(rank, (register, task)): (usize, (RegisterId, Task))| async move {
             if self.lane == Lane::Regular && self.lacks_sources(register) {
                 return self.replica.repair_queue.set_lane(register, Lane::Retry);
             }
@@ -201,15 +208,16 @@ impl Round<'_> {
                 (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 4);
             let _permits = permits.acquire_many(permit_count as u32).await;
             if self.may_continue(register) {
-                self.run_task(register).await;
+                self.run_task(register, rank).await;
             }
         };
-        stream::iter(tasks).for_each_concurrent(PERMIT_COUNT, run_task).await;
+        stream::iter(tasks).enumerate().for_each_concurrent(PERMIT_COUNT, run_task).await;
         task_count
     }
 
-    async fn run_task(&self, register: RegisterId) {
-        let result = self.worker.track_step(ObjectRepair::repair_object(self, register)).await;
+    async fn run_task(&self, register: RegisterId, rank: usize) {
+        let result =
+            self.worker.track_step(ObjectRepair::repair_object(self, register, rank)).await;
         self.worker.record_run(result.as_ref());
         let lane = if result.is_ok() { Lane::Regular } else { Lane::Retry };
         match result {
@@ -237,23 +245,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn objects_with_the_fewest_live_holders_are_repaired_first() {
+    fn objects_with_the_fewest_live_holders_and_then_the_fewest_bytes_are_repaired_first() {
         // Member 11 is dead, so whether it lacks an object makes no difference.
         let mut scan = SetScan { live: (0..11).collect(), ..SetScan::default() };
-        let objects = [(vec![0, 1], 9), (vec![0, 11], 10), (vec![0, 1, 2], 8), (vec![0, 3], 9)];
+        let objects = [
+            (vec![0, 1], 9 << 30),
+            (vec![0, 11], 1),
+            (vec![0, 1, 2], 1 << 40),
+            (vec![0, 3], 1 << 30),
+        ];
         let mut tasks = Vec::new();
-        for (index, (lacking, holder_count)) in objects.into_iter().enumerate() {
+        for (index, (lacking, pending_bytes)) in objects.into_iter().enumerate() {
             let register = RegisterId([index as u8; 32]);
             let missing =
                 MissingHolders { lacking: lacking.into_iter().collect(), ..Default::default() };
             scan.missing_holders.insert(register, missing);
-            tasks.push((register, holder_count));
+            tasks.push((register, pending_bytes));
         }
         for member in 0..SET_SIZE {
             let mut tasks = tasks.clone();
-            sort_by_urgency(&mut tasks, &scan, member);
-            let holder_counts: Vec<_> = tasks.iter().map(|&(_, count)| count).collect();
-            assert_eq!(holder_counts, [8, 9, 9, 10], "member {member}");
+            tasks.sort_by_key(|&(id, bytes)| compute_urgency_key(id, bytes, &scan, member));
+            let indexes: Vec<_> = tasks.iter().map(|(id, _)| id.0[0]).collect();
+            assert_eq!(indexes, [2, 3, 0, 1], "member {member}");
         }
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use barrow_protocol::messages::{MissingHolders, OMITTED_OBJECTS_ID};
 use barrow_protocol::reports::{LATE_THRESHOLD, RepairStatus};
 use barrow_replica::RepairListener;
-use barrow_types::{Limit, MemberSet, READ_QUORUM, RegisterId, UploadRef, mark_rare_branch};
+use barrow_types::{Limit, MemberSet, RegisterId, UploadRef, mark_rare_branch};
 use parking_lot::Mutex;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Notify, broadcast, oneshot};
@@ -58,7 +58,8 @@ pub struct CheckResult {
     pub upload: UploadRef,
     /// The register's other objects that lack holders.
     pub other_uploads: Vec<UploadRef>,
-    pub object_size: u64,
+    /// An estimate of the shard bytes that this disk lacks.
+    pub pending_bytes: u64,
     /// The members that the register does not record, and this disk if it must be repaired.
     pub lacking: MemberSet,
     pub needs_repair: bool,
@@ -208,7 +209,7 @@ pub struct RepairQueue {
 
 impl RepairQueue {
     /// `capacity_bytes` is the disk's total space for shards. Its free space would predict nothing,
-    /// because a pending object counts in full even if the disk has all of its shards.
+    /// because a pending object may count in full although the disk has its shards.
     pub fn get_status(&self, capacity_bytes: u64) -> RepairStatus {
         let state = self.state.lock();
         let tasks = state.entries.values().filter_map(|entry| entry.task);
@@ -408,7 +409,7 @@ impl RepairQueue {
             _ => state.damaged.remove(&register),
         };
         let Some(result) = result.filter(|result| !state.try_omit(result)) else { return };
-        let CheckResult { upload, object_size, lacking, needs_repair, .. } = result;
+        let CheckResult { upload, pending_bytes, lacking, needs_repair, .. } = result;
         let is_new_task = needs_repair && !result.is_damaged && previous.is_none();
         if is_new_task
             && check == Check::Record
@@ -438,7 +439,6 @@ impl RepairQueue {
             }
         } else if needs_repair {
             let delay = if check == Check::Record { SETTLE_DELAY } else { Duration::ZERO };
-            let pending_bytes = object_size / READ_QUORUM as u64;
             let due_at = Instant::now() + delay;
             let lane = Lane::Regular;
             entry.task =

@@ -26,7 +26,7 @@ fn record_missing_holder(queue: &RepairQueue, number: u64, is_damaged: bool) -> 
     let result = CheckResult {
         upload: UploadRef { register: REGISTER, id: UploadId { number, nonce: 0 } },
         other_uploads: Vec::new(),
-        object_size: 800,
+        pending_bytes: 100,
         lacking: MemberSet::from_iter([11]),
         needs_repair: true,
         is_damaged,
@@ -85,7 +85,7 @@ fn record_object(queue: &RepairQueue, index: usize, lacking: &[usize]) {
     let result = (!lacking.is_empty()).then(|| CheckResult {
         upload: UploadRef { register, id: UploadId { number: 1, nonce: 0 } },
         other_uploads: Vec::new(),
-        object_size: 800,
+        pending_bytes: 100,
         lacking: lacking.iter().copied().collect(),
         needs_repair: lacking.contains(&0),
         is_damaged: false,

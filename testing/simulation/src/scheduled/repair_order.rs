@@ -1,14 +1,16 @@
 //! Objects that cannot be repaired delay no other, and a refill takes the weakest objects first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use barrow_gateway::PutRequest;
 use barrow_maintenance::get_disk_status;
-use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::ReadManifest;
+use barrow_protocol::envelope::{DiskCall, StreamCall};
+use barrow_protocol::messages::{ReadManifest, ReadShard};
 use barrow_protocol::reports::Health;
 use barrow_types::{ObjectKey, RegisterId};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::status::{SECOND, drop_shards_from};
@@ -62,6 +64,38 @@ fn unavailable_objects_do_not_delay_the_repair_of_a_readable_one() -> Result<()>
         let stored_at = Instant::now();
         while count_shards() == previous_count {
             ensure!(stored_at.elapsed() < 10 * SECOND, "the readable object is not repaired");
+            sleep(SECOND).await;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn refill_from_saturated_disks_queues_no_read_until_it_times_out() -> Result<()> {
+    const OBJECT_COUNT: usize = 64;
+    run_test(1, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        let rule = drop_shards_from(world, 11);
+        put_objects(workload, "frame", OBJECT_COUNT).await?;
+        // The set serves one read for repair after another, each in a quarter of a second.
+        let busy_until = Arc::new(Mutex::new(Instant::now()));
+        let queue_end = busy_until.clone();
+        delay_calls(world, move |_, call| {
+            (call.method == ReadShard::METHOD).then(|| {
+                let mut queue_end = queue_end.lock();
+                *queue_end = Instant::now().max(*queue_end) + SECOND / 4;
+                *queue_end - Instant::now()
+            })
+        });
+        world.network.rules.remove_rule(rule);
+
+        let count_shards =
+            || set.drives[11].list_files().keys().filter(|path| path.ends_with(".shard")).count();
+        let started_at = Instant::now();
+        while count_shards() < OBJECT_COUNT {
+            let delay = *busy_until.lock() - Instant::now();
+            ensure!(delay < 40 * SECOND, "a read waits for {delay:?}");
+            ensure!(started_at.elapsed() < Duration::from_mins(5), "the refill has not ended");
             sleep(SECOND).await;
         }
         Ok(())
