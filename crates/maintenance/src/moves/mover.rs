@@ -2,7 +2,8 @@
 //!
 //! It runs on one node, usually the coordinator of set 0. Two movers at a time are harmless, because
 //! each plan replaces only the record that it was made from. The timers are in memory, so a new
-//! mover begins the delay again.
+//! mover begins the delay again. A mover that cannot reach a node which others reach fails, so that the
+//! next member of the set becomes one too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,10 +33,20 @@ const ERROR_RETENTION: Duration = Duration::from_mins(1);
 /// The rate of a disk swings, and a copy that ends within this time needs no rebuild.
 const SLOW_SOURCE_DELAY: Duration = Duration::from_secs(20);
 
+#[derive(Debug, thiserror::Error)]
+enum MoverError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("this node cannot reach {silent_nodes}, and another node reaches at least one of them")]
+    BrokenLink { silent_nodes: String },
+}
+
 /// A state of a member that leads to a move once it has lasted, usually for `repair.spare_delay`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Condition {
     OutOfService,
+    /// Its node does not answer the mover.
+    Silent,
     /// Its disk is slow or returns errors, whether or not it is in service.
     Unreliable,
     /// A spare would give its set a better tolerance, or the space that its disk lacks.
@@ -103,6 +114,7 @@ fn list_conditions(survey: &Survey) -> BTreeSet<(DiskId, Condition)> {
                 Condition::OutOfService,
                 member.is_out_of_service() && plan.check_outage(member).is_ok(),
             ),
+            (Condition::Silent, survey.silent_nodes.contains(&member.disk.node)),
             (Condition::Unreliable, is_unreliable),
             (Condition::Improvable, is_improvable),
             (
@@ -146,6 +158,8 @@ struct Pass<'a> {
     administration: &'a Administration,
     survey: &'a Survey,
     nodes: &'a [NodeStatus],
+    /// Whether no other node reaches a silent one. `None` until a silence has lasted for `delay`.
+    is_silence_confirmed: Option<bool>,
     timers: &'a Timers,
     delay: Duration,
     plan: Plan<'a>,
@@ -162,12 +176,9 @@ impl<'a> Pass<'a> {
                 || (member.has_recent_errors()
                     && has_lasted(Condition::Unreliable, self.delay + ERROR_RETENTION))
         });
-        let has_silent_node =
-            outages.iter().any(|member| self.survey.silent_nodes.contains(&member.disk.node));
-        let is_silence_confirmed = has_silent_node
-            && self.administration.confirm_silence(&self.survey.silent_nodes, self.nodes).await;
         outages.retain(|member| {
-            (is_silence_confirmed || !self.survey.silent_nodes.contains(&member.disk.node))
+            (self.is_silence_confirmed == Some(true)
+                || !self.survey.silent_nodes.contains(&member.disk.node))
                 && self.plan.plan_takeover(member).is_ok()
         });
         for member in self.select_dispensable(outages).await {
@@ -305,12 +316,18 @@ impl Administration {
         timers: &mut Timers,
         delay: Duration,
         interval: Duration,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), MoverError> {
         let (survey, nodes) = &self.take_survey().await?;
         timers.update_timers(list_conditions(survey), interval + SurveyNode::TIMEOUT);
         timers.record_finished_moves(survey);
         let plan = Plan::new(survey);
-        let mut pass = Pass { administration: self, survey, nodes, timers, delay, plan };
+        let is_silent = |member| timers.has_lasted(member, Condition::Silent, delay);
+        let mut is_silence_confirmed = None;
+        if survey.list_members().any(is_silent) {
+            is_silence_confirmed = Some(self.confirm_silence(&survey.silent_nodes, nodes).await);
+        }
+        let mut pass =
+            Pass { administration: self, survey, nodes, is_silence_confirmed, timers, delay, plan };
         pass.add_takeovers().await;
         pass.advance_drains().await;
         pass.add_automatic_drains();
@@ -328,10 +345,14 @@ impl Administration {
             is_suspended: survey.record.is_suspended,
         };
         gauges.export_gauges();
-        if pass.plan.record == survey.record {
-            return Ok(());
+        if pass.plan.record != survey.record {
+            self.commit_plan(survey, &pass.plan.record).await?;
         }
-        self.commit_plan(survey, &pass.plan.record).await
+        if is_silence_confirmed == Some(false) {
+            let names = survey.silent_nodes.iter().map(|&node| &*survey.map.get_node(node).name);
+            return Err(MoverError::BrokenLink { silent_nodes: Vec::from_iter(names).join(", ") });
+        }
+        Ok(())
     }
 }
 

@@ -174,6 +174,26 @@ fn node_that_only_the_mover_cannot_reach_keeps_its_member() -> Result<()> {
     })
 }
 
+#[test]
+fn spare_takes_over_from_a_dead_node_although_the_first_mover_cannot_reach_another() -> Result<()> {
+    run_test(3, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        let (link, dead_disk) = ((set.get_node(0), set.get_node(7)), set.disks[9]);
+        world.network.rules.add_rule(move |message| {
+            let is_survey = message.get_envelope().method == SurveyNode::METHOD;
+            let loss = Disruptions { request: Disruption::Loss, ..Default::default() };
+            (is_survey && (message.sender, message.receiver) == link).then_some(loss)
+        });
+        world.kill_node(dead_disk.node);
+        sleep(OUTAGE_DURATION).await;
+        let sources = Vec::from_iter(world.get_membership().list_moves().map(|it| it.source));
+        ensure!(sources == [dead_disk], "the members of {sources:?} have moved");
+        Ok(())
+    })
+}
+
 /// The part would count as lost once two of its 9 disks had been replaced by blank ones.
 #[test]
 fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
