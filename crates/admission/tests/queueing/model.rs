@@ -2,6 +2,7 @@
 //! that write one part at a time.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,8 +25,9 @@ const PART_SIZE: u64 = 64 << 20;
 const ATTEMPT_COUNT: u32 = 3;
 /// botocore's retry quota. A success refunds the cost of its last retry, or else one token.
 const RETRY_QUOTA: u32 = 500;
-/// A body arrives in this many chunks, each of which occupies its client's link.
-const CHUNK_COUNT: u32 = 16;
+/// The default of `s3.max_body_lag`.
+const MAX_BODY_LAG: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Equal clients that upload to one set.
 #[derive(Clone, Copy)]
@@ -36,6 +38,10 @@ pub struct Clients {
     pub parts_per_master: u16,
     /// The time for which one part occupies a client's link.
     pub transfer_time: Duration,
+    /// A body arrives in this many bursts, each of which occupies the link.
+    pub chunk_count: u32,
+    /// False if each body has a link of its own, as when the round trip limits a connection.
+    pub shares_link: bool,
     pub queue_timeout: Option<Duration>,
     /// After this long without an answer, the client abandons an attempt. No node knows of it.
     pub client_timeout: Duration,
@@ -52,6 +58,8 @@ impl Clients {
             set_index: 0,
             parts_per_master: 10_000,
             transfer_time: Duration::ZERO,
+            chunk_count: 16,
+            shares_link: true,
             queue_timeout: None,
             client_timeout: Duration::from_mins(1),
             retry_cost: 5,
@@ -162,20 +170,28 @@ struct Client<'a> {
 }
 
 impl Client<'_> {
-    /// Returns false if the body was evicted.
-    async fn transfer_body(&self, progress: &BodyProgress) -> bool {
-        let start = Instant::now();
-        for _ in 0..if self.group.transfer_time.is_zero() { 0 } else { CHUNK_COUNT } {
+    /// Returns false if the body was evicted. The speeds follow the gateway's rate monitor.
+    async fn transfer_body(&self, progress: &BodyProgress, attempt: u32) -> bool {
+        let (start, Clients { transfer_time, chunk_count, .. }) = (Instant::now(), self.group);
+        let get_speed = |stall_time| match stall_time >= MAX_BODY_LAG * attempt {
+            true => BodySpeed::BelowMinimum,
+            false if start.elapsed() >= MAX_BODY_LAG => BodySpeed::Slow,
+            false => BodySpeed::Unknown,
+        };
+        for _ in 0..if transfer_time.is_zero() { 0 } else { chunk_count } {
             let chunk_start = Instant::now();
-            let _link = self.link.lock().await;
-            sleep(self.group.transfer_time / CHUNK_COUNT).await;
-            progress.record_wait(chunk_start.elapsed(), PART_SIZE / u64::from(CHUNK_COUNT));
-            if start.elapsed() >= Duration::from_secs(5) {
-                progress.set_speed(BodySpeed::Slow);
+            let mut transfer = pin!(async {
+                let _link = if self.group.shares_link { Some(self.link.lock().await) } else { None };
+                sleep(transfer_time / chunk_count).await;
+            });
+            while timeout(CHECK_INTERVAL, &mut transfer).await.is_err() && !progress.is_evicted() {
+                progress.set_speed(get_speed(chunk_start.elapsed()));
             }
             if progress.is_evicted() {
                 return false;
             }
+            progress.record_wait(chunk_start.elapsed(), PART_SIZE / u64::from(chunk_count));
+            progress.set_speed(get_speed(Duration::ZERO));
         }
         if progress.get_speed() == BodySpeed::Unknown {
             progress.set_speed(BodySpeed::Fast);
@@ -207,7 +223,7 @@ impl Client<'_> {
             let id = set.next_ticket.fetch_add(1, Relaxed);
             set.announcements.lock().push((id, Instant::now()));
             permit.record_announcement();
-            let has_arrived = self.transfer_body(&origin.progress).await;
+            let has_arrived = self.transfer_body(&origin.progress, attempt).await;
             set.announcements.lock().retain(|&(other, _)| other != id);
             if has_arrived {
                 let end = Instant::now().max(*set.busy_until.lock()) + set.part_time;
