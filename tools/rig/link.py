@@ -8,17 +8,18 @@ import time
 from collections.abc import Sequence
 
 CHUNK_SIZE = 256 << 10
-# The default maximum of net.ipv4.tcp_wmem. The link models no slow start and no packet loss.
-WINDOW_BYTES = 4 << 20
 # A connection waits while the link has this much to transmit, so that a request does not queue
 # behind the whole windows of all others.
 MAX_QUEUE_DELAY_S = 0.1
 
 
 class Link:
-    """Spreads the connections to `port` over `target_ports`."""
+    """Spreads the connections to `port` over `target_ports`. It has no slow start and no loss."""
 
-    def __init__(self, port: int, target_ports: Sequence[int], rate: float, rtt_s: float) -> None:
+    def __init__(
+        self, port: int, target_ports: Sequence[int], rate: float, rtt_s: float, window_bytes: int
+    ) -> None:
+        self.window_bytes = window_bytes
         self.port, self.target_ports = port, itertools.cycle(target_ports)
         self.bytes_per_s, self.delay_s = rate, rtt_s / 2
         # When the link has transmitted what it has accepted, by whether that goes to the target.
@@ -63,7 +64,7 @@ class Link:
         acknowledgements = asyncio.Queue[tuple[float, int]]()
 
         async def send_chunks() -> None:
-            window, chunk = WINDOW_BYTES, b"start"
+            window, chunk = self.window_bytes, b"start"
             while chunk:
                 while window < CHUNK_SIZE:
                     arrival_time, size = await acknowledgements.get()

@@ -3,6 +3,9 @@
 
 After each cut, every acknowledged part must have 9 shard files, and every acknowledged part and
 object must read back unchanged. Prints one JSON line, and exits with status 3 after a violation.
+
+With --replication, each version must in the end have an event, and exactly one equal copy at a second
+site, which keeps its power.
 """
 
 import argparse
@@ -24,6 +27,7 @@ from typing import Any
 
 from barrow_cluster import BarrowCluster
 from botocore.exceptions import BotoCoreError, ClientError
+from delivery_targets import DeliveryTargets, add_link_options, add_rules, create_versioned_bucket
 from disk_sets import HardDiskSet
 from harness import create_scratch_directory, find_server_binary
 from hdd import UNTHROTTLED, HardDisk
@@ -45,6 +49,7 @@ MAX_PARTS_BEFORE_CUT = 12
 # A disk commits a group with one journal write only after several groups, and without a manifest.
 LONG_MASTER_PART_COUNTS = (30, 90)
 MAX_CUT_DELAY_S = 0.3
+DELIVERY_TIMEOUT_S = 600
 REQUEST_ERRORS = (BotoCoreError, ClientError)
 
 
@@ -177,9 +182,53 @@ def check_objects(client: Any, uploads: list[Upload], objects: dict[str, str]) -
         raise Violation(f"acknowledged data is unavailable: {error}") from error
 
 
+def list_versions(client: Any) -> list[tuple[str, str]]:
+    pages = client.get_paginator("list_object_versions").paginate(Bucket=BUCKET)
+    return [(it["Key"], it["VersionId"]) for page in pages for it in page.get("Versions", [])]
+
+
+def describe_versions(client: Any) -> collections.Counter[tuple[str, ...]]:
+    """Count the versions by their key, the id of their original, their ETag and their MD5."""
+
+    def describe_version(version: tuple[str, str]) -> tuple[str, ...]:
+        key, version_id = version
+        response = client.get_object(Bucket=BUCKET, Key=key, VersionId=version_id)
+        source_id = response["Metadata"].get("barrow-source-version", version_id)
+        return key, source_id, response["ETag"], compute_md5(response["Body"].read())
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        return collections.Counter(executor.map(describe_version, list_versions(client)))
+
+
+def check_deliveries(client: Any, targets: DeliveryTargets) -> Report:
+    """Wait for the copy and the event of every version, acknowledged or not, and compare them."""
+    versions, deadline = set(list_versions(client)), time.monotonic() + DELIVERY_TIMEOUT_S
+
+    def is_delivered(key: str, version_id: str) -> bool:
+        response = client.head_object(Bucket=BUCKET, Key=key, VersionId=version_id)
+        has_event = any(event[:2] == (key, version_id) for event in targets.events)
+        return has_event and response.get("ReplicationStatus") == "COMPLETED"
+
+    for version in versions:
+        while not is_delivered(*version):
+            if time.monotonic() > deadline:
+                raise Violation(f"{version} lacks its copy or event after {DELIVERY_TIMEOUT_S} s")
+            time.sleep(1)
+    if unknown := {(event.key, event.version_id) for event in targets.events} - versions:
+        raise Violation(f"events name versions that do not exist: {unknown}")
+    expected, actual = describe_versions(client), describe_versions(targets.remote_s3)
+    if actual != expected:
+        raise Violation(f"missing copies: {expected - actual}; extra copies: {actual - expected}")
+    return {"versions": len(versions), "events": len(targets.events)}
+
+
 def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: Report) -> None:
+    targets = DeliveryTargets(stack, options, BUCKET) if options.replication else None
+    variant = Variant(
+        "power-loss", "", "hddsim", settings=tuple(targets.settings if targets else ())
+    )
     root, log_file = stack.enter_context(create_scratch_directory(options.tmpfs_directory))
-    disk_set = HardDiskSet(stack, options, Variant("power-loss", "", "hddsim"), root)
+    disk_set = HardDiskSet(stack, options, variant, root)
     disk_set.attach_disks(has_file_systems=True)
 
     load: Load | None = None
@@ -189,7 +238,10 @@ def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: R
             cluster = BarrowCluster(Launcher(processes, options, disk_set, log_file))
             node_index = report["cuts"] % NODE_COUNT
             client = create_client(cluster, node_index, attempt_count=5)
-            if load is None:
+            if load is None and targets:
+                create_versioned_bucket(client, BUCKET)
+                add_rules(client, BUCKET, "Disabled")
+            elif load is None:
                 client.create_bucket(Bucket=BUCKET)
             else:
                 uploads = [
@@ -198,7 +250,9 @@ def run_cuts(stack: contextlib.ExitStack, options: argparse.Namespace, report: R
                 check_objects(client, [upload for upload in uploads if upload.parts], load.objects)
                 all_objects |= load.objects
             if report["cuts"] == options.cuts:
-                return check_objects(client, [], all_objects)
+                check_objects(client, [], all_objects)
+                report |= check_deliveries(client, targets) if targets else {}
+                return
             seed = f"{options.seed}-{report['cuts']}"
             load = Load(
                 create_client(cluster, node_index, attempt_count=1), seed, options.long_masters
@@ -222,6 +276,8 @@ def main() -> int:
     add_option("--seed", type=int, default=1)
     add_option("--ignore-flushes", action="store_true", help="disks ignore FLUSH, so the run fails")
     add_option("--long-masters", action="store_true", help="only parts, and no Complete")
+    add_option("--replication", action="store_true", help="also check events and copies")
+    add_link_options(parser)
     options = parse_options(parser)
     options.server_binary = find_server_binary("barrow")
 

@@ -12,56 +12,34 @@ the link like the disks, and rates are converted to full speed. The delays of ev
 import argparse
 import contextlib
 import dataclasses
-import json
+import itertools
 import math
 import statistics
 import sys
-import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
 
+from delivery_targets import DeliveryTargets, add_link_options, add_rules, create_versioned_bucket
 from disk_time import DiskMeter, measure_window
-from harness import Run, add_benchmark_options, find_server_binary, run_variants
+from harness import Run, add_benchmark_options, run_variants
 from hdd import MEDIA_MB_S
-from link import Link
 from options import create_parser, parse_options
-from processes import start_process, wait_for_exit, wait_until
-from profiles import DATA_SHARD_COUNT, NODE_COUNT
+from profiles import DATA_SHARD_COUNT, MIB, NODE_COUNT
 from reports import Report, compute_ratio
 from s3_client import create_client
-from server_cluster import Cluster
 from steady import INGEST_MARGIN_S, LOAD, PEAK_DISK_BYTES_PER_S, SteadyRun, define_variant
 
 BUCKET = "masters"
-REMOTE_NODE_COUNT = 3
-# Added to --base-port.
-REMOTE_PORT_OFFSET, LINK_PORT_OFFSET, WEBHOOK_PORT_OFFSET = 40, 50, 51
 SUFFIXES = ("", "-backlog", "-without-rules")
 VARIANTS = ("master", *(load + suffix for load in ("peak", "saturated") for suffix in SUFFIXES))
 # From the request that sets a rule for existing objects until their copies are running.
 SCAN_DELAY_S = 10
 PRINTED_FIGURES = (
-    *("copy_mb_s", "limit_share", "middle_mb_s", "middle_limit_share"),
+    *("copy_mb_s", "limit_share", "middle_mb_s", "middle_limit_share", "step_seconds"),
     *("ingest_share", "copy_share", "event_ms", "masters_failed"),
 )
-
-
-class Webhook(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    arrival_times: dict[str, float]
-
-    def do_POST(self) -> None:
-        for record in json.loads(self.rfile.read(int(self.headers["content-length"])))["Records"]:
-            self.arrival_times.setdefault(record["s3"]["object"]["key"], time.monotonic())
-        self.send_response(204)
-        self.end_headers()
-
-    def log_message(self, *_: Any) -> None:
-        pass
 
 
 @contextlib.contextmanager
@@ -83,18 +61,14 @@ def repeat_in_threads(action: Callable[[], None], count: int, pause_s: float) ->
             thread.join()
 
 
-def create_bucket(s3: Any) -> None:
-    s3.create_bucket(Bucket=BUCKET)
-    s3.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
-
-
 class ReplicationRun(SteadyRun):
     """The phases of one run."""
 
-    def __init__(self, run: Run, link: Link) -> None:
-        self.link, self.s3 = link, create_client(run.cluster, 0, attempt_count=3)
+    def __init__(self, run: Run, targets: DeliveryTargets) -> None:
+        self.targets, self.link = targets, targets.link
+        self.s3 = create_client(run.cluster, 0, attempt_count=3)
         self.completion_times: dict[str, float] = {}
-        create_bucket(self.s3)
+        create_versioned_bucket(self.s3, BUCKET)
         super().__init__(run)
 
     def build_load_arguments(self) -> str:
@@ -114,21 +88,6 @@ class ReplicationRun(SteadyRun):
         # At the peak, few clients complete their masters soon enough for the copies to start.
         client_count = 2 if name.startswith("peak") else 8
         return f"{arguments} --clients {client_count} --parts 48-96 --deadline {deadline_s}"
-
-    def add_rules(self, existing_status: str) -> None:
-        queue = {"QueueArn": "arn:barrow:sqs::pipeline:webhook", "Events": ["s3:ObjectCreated:*"]}
-        self.s3.put_bucket_notification_configuration(
-            Bucket=BUCKET, NotificationConfiguration={"QueueConfigurations": [queue]}
-        )
-        rule = {
-            "Status": "Enabled",
-            "Filter": {},
-            "ExistingObjectReplication": {"Status": existing_status},
-            "Destination": {"Bucket": f"arn:barrow:replication::dr:{BUCKET}"},
-        }
-        self.s3.put_bucket_replication(
-            Bucket=BUCKET, ReplicationConfiguration={"Role": "", "Rules": [rule]}
-        )
 
     def upload_probe(self) -> None:
         key = f"probe{time.monotonic_ns()}"
@@ -156,18 +115,22 @@ class ReplicationRun(SteadyRun):
         self.load.wait_for_phase("read")
         [master] = self.s3.list_objects_v2(Bucket=BUCKET)["Contents"]
         self.prepare_cold_phase()
-        self.add_rules("Enabled")
+        add_rules(self.s3, BUCKET, "Enabled")
         # The scan for existing objects starts with a delay, which a new master does not have.
         start_time, initial_bytes = self.wait_for_bytes(self.link.delivered_bytes.value + 1)
         size, scale = master["Size"], self.options.time_scale
+        body_time, _ = self.wait_for_bytes(initial_bytes + MIB)
         first_time, first_bytes = self.wait_for_bytes(initial_bytes + size / 4)
         meter = DiskMeter(self.run)
         last_time, last_bytes = self.wait_for_bytes(initial_bytes + size * 3 / 4)
         window, head = meter.finish_window(), {"Bucket": BUCKET, "Key": master["Key"]}
+        sent_time, _ = self.wait_for_bytes(initial_bytes + size)
         while self.s3.head_object(**head).get("ReplicationStatus") != "COMPLETED":
             time.sleep(0.1)
-        rate_mb_s = size / 1e6 / (time.monotonic() - start_time) * scale
+        end_time = time.monotonic()
+        rate_mb_s = size / 1e6 / (end_time - start_time) * scale
         middle_mb_s = (last_bytes - first_bytes) / 1e6 / (last_time - first_time) * scale
+        step_times = (start_time, body_time, first_time, last_time, sent_time, end_time)
         limit_mb_s = min(
             self.options.link_mb_s, MEDIA_MB_S * (NODE_COUNT - len(self.options.fault))
         )
@@ -176,6 +139,10 @@ class ReplicationRun(SteadyRun):
             "limit_share": compute_ratio(rate_mb_s, limit_mb_s),
             "middle_mb_s": round(middle_mb_s, 1),
             "middle_limit_share": compute_ratio(middle_mb_s, limit_mb_s),
+            # Until the first MiB, a quarter, three quarters and all have arrived, and until the end.
+            "step_seconds": [
+                round((end - start) / scale, 2) for start, end in itertools.pairwise(step_times)
+            ],
             **self.summarize_window(window),
         }
 
@@ -183,12 +150,12 @@ class ReplicationRun(SteadyRun):
         has_rules = not self.run.variant.name.endswith("without-rules")
         has_backlog = self.run.variant.name.endswith("-backlog")
         if has_rules and not has_backlog:
-            self.add_rules("Disabled")
+            add_rules(self.s3, BUCKET, "Disabled")
         self.disk_set.apply_faults(is_throttled=True)
         self.load.start_phase()
         time.sleep(self.options.warm_up)
         if has_backlog:
-            self.add_rules("Enabled")
+            add_rules(self.s3, BUCKET, "Enabled")
             time.sleep(SCAN_DELAY_S)
         initial_bytes = self.link.delivered_bytes.value
         with repeat_in_threads(self.upload_probe, self.options.probers, pause_s=0.2):
@@ -200,9 +167,12 @@ class ReplicationRun(SteadyRun):
             sent_mb / self.options.window, self.disk_set.roofline_mb_s or 0
         )
         if has_rules and self.completion_times:
+            arrival_times = {
+                event.key: event.arrival_time for event in reversed(self.targets.events)
+            }
             # An event can arrive before the answer to its Complete.
             delays = sorted(
-                max(0, Webhook.arrival_times.get(key, math.inf) - completion_time) * 1000
+                max(0, arrival_times.get(key, math.inf) - completion_time) * 1000
                 for key, completion_time in self.completion_times.items()
             )
             report["event_ms"] = {
@@ -227,57 +197,22 @@ class ReplicationRun(SteadyRun):
         return report
 
 
-def start_remote(
-    stack: contextlib.ExitStack, options: argparse.Namespace
-) -> tuple[Link, list[str]]:
-    """Return the link to a new second site, and the settings that name it."""
-    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.tmpfs_directory)))
-    base_port = options.base_port + REMOTE_PORT_OFFSET
-    ports = range(base_port, base_port + REMOTE_NODE_COUNT)
-    link_port, scale = options.base_port + LINK_PORT_OFFSET, options.time_scale
-    rate, rtt_s = options.link_mb_s * 1e6 / scale, options.round_trip_ms / 1000 * scale
-    link = Link(link_port, ports, rate, rtt_s)
-    link.start_process(stack)
-    command = [find_server_binary("barrow"), "cluster", "up", "--dir", directory]
-    command += ["--nodes", REMOTE_NODE_COUNT, "--base-port", base_port]
-    process = start_process(stack, options.load_cpus, command, stdout=sys.stderr)
-    stack.callback(wait_for_exit, process, timeout_s=10)
-    stack.callback(process.terminate)
-    wait_until((directory / "cluster.json").exists, "the second site", [process])
-    manifest = json.loads((directory / "cluster.json").read_text())
-    access_key, secret_key = manifest["access_key"], manifest["secret_key"]
-    remote = Cluster([f"127.0.0.1:{base_port}"], [], access_key, secret_key)
-    create_bucket(create_client(remote, 0, attempt_count=3))
-    (directory / "remote.key").write_text(secret_key)
-    return link, [
-        f"remotes.dr.endpoint=http://127.0.0.1:{link_port}",
-        f"remotes.dr.access_key={access_key}",
-        f"remotes.dr.secret.file={directory / 'remote.key'}",
-        f"remotes.dr.buckets.{BUCKET}={BUCKET}",
-    ]
-
-
 def measure_variant(options: argparse.Namespace, name: str) -> int:
     with contextlib.ExitStack() as stack:
-        link, settings = start_remote(stack, options)
-        address, Webhook.arrival_times = ("127.0.0.1", options.base_port + WEBHOOK_PORT_OFFSET), {}
-        server = stack.enter_context(ThreadingHTTPServer(address, Webhook))
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        stack.callback(server.shutdown)
-        settings += [f"webhooks.pipeline.url=http://{address[0]}:{address[1]}/"]
-        settings += [f"webhooks.pipeline.buckets={BUCKET}"]
+        targets = DeliveryTargets(stack, options, BUCKET)
         _, variant = define_variant(name, faults=tuple(options.fault))
-        variant = dataclasses.replace(variant, settings=(*variant.settings, *settings))
-        return run_variants(options, [variant], lambda run: ReplicationRun(run, link).run_phases())
+        variant = dataclasses.replace(variant, settings=(*variant.settings, *targets.settings))
+        return run_variants(
+            options, [variant], lambda run: ReplicationRun(run, targets).run_phases()
+        )
 
 
 def main() -> int:
     parser = create_parser(__doc__, time_scale=2)
     add_benchmark_options(parser)
+    add_link_options(parser)
     add_option = parser.add_argument
     add_option("--variant", nargs="+", default=["master"], choices=VARIANTS)
-    add_option("--link-mb-s", type=float, default=math.inf, help="the rate of the link")
-    add_option("--round-trip-ms", type=float, default=80)
     add_option("--parts", type=int, default=320, help="of the variant master")
     add_option("--fault", action="append", default=[], choices=("dead", "trickle"))
     add_option("--probers", type=int, default=0, help="clients that time events")
