@@ -76,10 +76,12 @@ impl Gateway {
                 (Route::from_owner(owner), Some(cause))
             }
         };
+        let change = skip_returned_key(matches!(route, Route::Home), &change);
         let commit_change = || self.change_owner_record(&home, route.clone(), &change);
         match (repeat_until_outcome_known(&self.environment, commit_change).await, full_set_cause) {
             (Err(StoreError::StorageFull { .. }), Some(cause)) => Err(cause),
-            (result, _) => result,
+            (Err(error), _) => Err(error),
+            (Ok((owner, output)), _) => Ok((owner, output.ok_or(StoreError::Contended)?)),
         }
     }
 
@@ -94,15 +96,22 @@ impl Gateway {
     ) -> Result<(LocatedKey, T), StoreError> {
         // An inline object is hardly larger than the forward that would replace it.
         let is_sharded = size > MAX_INLINE_SIZE;
-        let needs_space = is_sharded && is_short_of_space(&key.set, size).await;
-        let candidate =
-            (is_sharded && !needs_space).then(|| self.draw_better_set(&key.set)).flatten();
-        if !needs_space && candidate.is_none() {
-            match self.change_key_idempotently(&key.name, &change).await {
-                Err(StoreError::StorageFull { .. }) => {}
-                result => return result,
+        let mut owner = key.clone();
+        let candidate = loop {
+            if is_sharded && is_short_of_space(&owner.set, size).await {
+                break None;
             }
-        }
+            if is_sharded && let Some(candidate) = self.draw_better_set(&owner.set) {
+                break Some(candidate);
+            }
+            let change = skip_returned_key(owner.is_home() || !is_sharded, &change);
+            match self.change_key_idempotently(&key.name, change).await {
+                Ok((owner, Some(output))) => return Ok((owner, output)),
+                Ok((home, None)) => owner = home,
+                Err(StoreError::StorageFull { .. }) => break None,
+                Err(error) => return Err(error),
+            }
+        };
         let space = SpaceRequirement {
             bytes: size,
             waits_for_space: false,
@@ -243,6 +252,18 @@ impl Gateway {
             drawn = self.cluster.draw_sets(&mut candidates, sample_count);
         }
         sample
+    }
+}
+
+/// Returns `change`, which yields `None` without an effect if the key is empty and at its home, unless
+/// `accepts_home`. An empty key can [return](returns) there after the space of another set was checked.
+fn skip_returned_key<T>(
+    accepts_home: bool,
+    change: impl Fn(&mut KeyRecord) -> T,
+) -> impl Fn(&mut KeyRecord) -> Option<T> {
+    move |record| {
+        let has_returned = record.is_empty() && record.get_claimed_home().is_none();
+        (accepts_home || !has_returned).then(|| change(record))
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::status::Upload;
 use super::{create_upload_on, delay_calls, run_test, run_test_with_parameters};
 use crate::checks::full_sets::{SPACE_CHECK_DELAY, fill_set};
+use crate::client::create_deadlines;
 use crate::operations::settings::Setting;
 use crate::workload::Workload;
 use crate::world::{FULL_DRIVE_FREE_BYTES, Parameters, World};
@@ -59,6 +60,31 @@ fn key_leaves_a_full_set_directly_after_the_deletion_of_its_last_version() -> Re
             gateway.delete_object(key, &request, None).await?;
         }
         Upload::create(workload).await.map(drop)
+    })
+}
+
+#[test]
+fn key_that_returns_to_its_full_home_during_a_create_leaves_it_again() -> Result<()> {
+    run_without_sweeps(async |Workload { world, keys, .. }| {
+        let (key, writer) = (&keys[0].name, world.nodes[1]);
+        let [first, second] = [world.nodes[0], writer].map(|it| world.get_endpoint(it).node);
+        let home = first.cluster.get_map().get_set(RegisterId::for_key(key));
+        fill_set(&world.sets[home.0 as usize], FULL_DRIVE_FREE_BYTES[0]);
+        // Until then, the drives of the other set may be catching up.
+        sleep(Duration::from_mins(1)).await;
+        let id = create_upload_on(&first.gateway, key).await?;
+        first.gateway.abort_upload(key, id).await?;
+        // The key returns after 1 s, between the placement of the next upload and its proposal.
+        sleep(Duration::from_millis(600)).await;
+        delay_calls(world, move |sender, call| {
+            (sender == writer && call.method == Propose::METHOD).then_some(Duration::from_millis(800))
+        });
+        let deadlines = create_deadlines(Duration::from_secs(25));
+        let creation =
+            second.gateway.create_upload(key, Default::default(), None, "client", deadlines, None);
+        let set = creation.await?.get_set().unwrap_or(home);
+        ensure!(set != home, "the upload is on the full set");
+        Ok(())
     })
 }
 
