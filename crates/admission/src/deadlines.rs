@@ -246,10 +246,9 @@ impl DeadlinePlanner {
 }
 
 /// Truncates `bodies` to `count`. An upload fails with its first late part, so one that would be cut
-/// loses all of its bodies, unless it is the oldest.
+/// loses all of its bodies.
 fn keep_whole_uploads<K>(bodies: &mut Vec<PlannedBody<K>>, count: usize) {
     let cut_upload = bodies.get(count).and_then(|body| body.waiter.upload);
-    let cut_upload = cut_upload.filter(|&upload| bodies[0].waiter.upload != Some(upload));
     bodies.truncate(count);
     bodies.retain(|body| cut_upload.is_none() || body.waiter.upload != cut_upload);
 }
@@ -269,4 +268,50 @@ fn count_feasible_bodies<K>(bodies: &[PlannedBody<K>], now: Instant) -> usize {
         })
     };
     Vec::from_iter(1..=bodies.len()).partition_point(is_feasible)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_waiter(now: Instant) -> Waiter {
+        let timeout = Duration::from_secs(50);
+        let deadline = now + timeout;
+        Waiter { upload: None, size: 0, retry_count: 0, can_be_resent: true, deadline, timeout }
+    }
+
+    /// Returns the indexes of the urgent ones of `waiters`, which are empty bodies that take 1 s each.
+    fn list_urgent_bodies(waiters: Vec<Waiter>, now: Instant) -> Vec<usize> {
+        let waiters = Vec::from_iter(waiters.into_iter().enumerate());
+        let seconds_per_byte = 1.0 / BODY_OVERHEAD_BYTES as f64;
+        DeadlinePlanner::new(now).create_plan(&waiters, seconds_per_byte, now).urgent
+    }
+
+    #[test]
+    fn bodies_are_urgent_once_they_would_miss_their_deadlines_at_a_slightly_lower_rate() {
+        let now = Instant::now();
+        for (count, expected_count) in [(37, 0), (38, 38)] {
+            let urgent = list_urgent_bodies(vec![create_waiter(now); count], now);
+            assert_eq!(urgent.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn stream_precedes_bodies_that_can_use_a_second_attempt() {
+        let now = Instant::now();
+        let mut waiters = vec![create_waiter(now); 60];
+        (waiters[59].can_be_resent, waiters[59].deadline) = (false, now + Duration::from_secs(5));
+        waiters[0].deadline = now + Duration::from_secs(4);
+        assert_eq!(list_urgent_bodies(waiters, now)[0], 59);
+    }
+
+    #[test]
+    fn grants_without_a_backlog_do_not_raise_the_rate() {
+        let now = Instant::now();
+        let (mut planner, waiter) = (DeadlinePlanner::new(now), create_waiter(now));
+        planner.advance_time(now + Duration::from_secs(1), true);
+        planner.record_grant(&waiter, true);
+        planner.record_grant(&waiter, false);
+        assert_eq!(planner.get_seconds_per_byte(), 1.0 / BODY_OVERHEAD_BYTES as f64);
+    }
 }

@@ -10,7 +10,6 @@ mod shares;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -287,7 +286,6 @@ impl Scheduler {
         }
         if (waiter.retry_count > 0 || !waiter.can_be_resent)
             && waiter.is_deadline_near(now)
-            && self.urgent.is_empty()
             && !self.is_below_minimum_rate(entry, now)
         {
             return Rank::NearDeadline {
@@ -318,14 +316,15 @@ impl Scheduler {
             (_, speed) => speed,
         };
         // A stream is as slow as the program that produces it, whatever its client has sent before.
-        let is_proven = speed == BodySpeed::Fast && waiter.can_be_resent;
+        let is_proven = self.senders.has_proved_fast(sender, now) && waiter.can_be_resent;
         Demand {
             sender,
             shared_set: (now < self.sets_shared_until).then_some(request.set),
             speed,
             may_be_slow: !is_proven && request.size > MAX_SMALL_BODY_SIZE,
             can_be_retried: waiter.can_be_retried(),
-            is_about_to_fail: waiter.is_deadline_near(now)
+            is_about_to_fail: !waiter.can_be_retried()
+                && waiter.is_deadline_near(now)
                 && !self.is_below_minimum_rate(entry, now),
         }
     }
@@ -347,17 +346,13 @@ impl Scheduler {
         self.decisions.push((ticket, Ok(())));
     }
 
-    /// Selects the request that leaves an overfull queue. It is of the set with most requests, has
-    /// most attempts left, and then belongs to the newest upload.
+    /// Selects the request that leaves an overfull queue. It is of the set with most requests, a first
+    /// attempt if there is any, and then belongs to the newest upload.
     fn select_victim(&self) -> Ticket {
         let mut depths = Counter::default();
         self.waiting.values().for_each(|entry| depths.add_count(entry.request.set, 1));
         let victim = self.waiting.iter().max_by_key(|(_, Entry { request, waiter, .. })| {
-            (
-                depths.get_count(request.set),
-                Reverse(waiter.retry_count),
-                waiter.get_creation_order(),
-            )
+            (depths.get_count(request.set), waiter.retry_count == 0, waiter.get_creation_order())
         });
         *victim.expect("an overfull queue has a waiter").0
     }

@@ -27,6 +27,10 @@ fn create_waiter(nonce: u64, timeout: Duration) -> Waiter {
     Waiter { upload, size: BODY_SIZE, retry_count: 0, can_be_resent: true, deadline, timeout }
 }
 
+fn create_request(origin: BodyOrigin) -> Request {
+    Request { set: SetId(0), part: None, attempt: 1, timeout: None, size: BODY_SIZE, origin }
+}
+
 /// Returns after how many tenths of a second each of `waiters` is granted. Its ticket is its index.
 async fn measure_waits(queue: &SetQueue, waiters: &[Waiter], report: DelayPredictor) -> Vec<u128> {
     let (start, report) = (Instant::now(), &report);
@@ -95,6 +99,50 @@ async fn body_with_a_near_deadline_starts_at_a_longer_delay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retry_and_put_object_keep_their_turn_among_the_oldest_uploads() {
+    let small = |nonce| Waiter { size: BODY_SIZE / 16, ..create_waiter(nonce, TIMEOUT * 100) };
+    let mut waiters = Vec::from_iter((0..400).map(small));
+    let deadline = waiters[0].deadline - Duration::from_secs(1);
+    waiters.extend([
+        Waiter { upload: None, deadline, ..small(0) },
+        Waiter { retry_count: 1, ..small(0) },
+    ]);
+    let waits = measure_waits(&SetQueue::default(), &waiters, create_report(|_| 600)).await;
+    // Only probes start, and the first before the others have arrived.
+    assert_eq!([waits[401], waits[400], waits[1]], [20, 40, 60]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_disks_get_a_second_of_work_however_many_bodies_that_is() {
+    let report: DelayPredictor = Arc::new(|_, bytes| Duration::from_millis(bytes / BODY_SIZE));
+    let waits =
+        measure_waits(&SetQueue::default(), &[create_waiter(1, TIMEOUT); 500], report).await;
+    assert_eq!(waits, [0; 500]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_queue_starts_from_the_delay_that_its_next_body_knows() {
+    let (queue, waiters) = (SetQueue::default(), [create_waiter(1, TIMEOUT); 2]);
+    measure_waits(&queue, &waiters, create_report(|_| 600)).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(measure_waits(&queue, &waiters, create_report(|_| 0)).await, [0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_body_that_returns_its_permit_again_waits_before_it_asks_its_set() {
+    let admission = Admission::new(Limits { permits: 1, queue_limit: 8, queue_timeout: TIMEOUT });
+    let gate: SetGate = Arc::new(|_| {
+        std::future::ready(SetGrant { delay_limit: TARGET_DELAY, guard: Box::new(()) }).boxed()
+    });
+    let (request, start) = (create_request(BodyOrigin::default()), Instant::now());
+    let mut permit = admission.acquire_permit(request, gate.clone()).await.unwrap();
+    for expected_milliseconds in [0, 500] {
+        permit = permit.return_to_queue(SetId(0), gate.clone()).await.unwrap();
+        assert_eq!(start.elapsed().as_millis(), expected_milliseconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn capacity_is_noticed_while_bodies_time_out_in_quick_succession() {
     let (queue, ready_at) =
         (&SetQueue::default(), Instant::now() + TIMEOUT + Duration::from_millis(500));
@@ -130,14 +178,7 @@ async fn body_without_a_permit_keeps_its_grant_only_if_its_sender_is_not_slow() 
         });
         let origin = BodyOrigin::default();
         origin.progress.set_speed(speed);
-        let request = Request {
-            set: SetId(0),
-            part: None,
-            attempt: 1,
-            timeout: None,
-            size: BODY_SIZE,
-            origin,
-        };
+        let request = create_request(origin);
         let permit = admission.acquire_permit(request.clone(), gate.clone()).await.unwrap();
         permit.record_announcement();
         // The scheduler then notes the speed of the running body.

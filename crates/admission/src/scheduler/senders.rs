@@ -39,6 +39,8 @@ struct SenderRecord {
     permit_time: Duration,
     speed: BodySpeed,
     updated_at: Instant,
+    /// The end of [`SPEED_RETENTION`] after its latest slow body.
+    suspected_until: Instant,
 }
 
 impl SenderRecord {
@@ -70,6 +72,13 @@ impl Senders {
         self.0.peek(&sender).map_or(BodySpeed::Unknown, |record| record.get_speed(now))
     }
 
+    /// One fast body proves nothing after a slow one: it may have had the sender's link to itself.
+    pub fn has_proved_fast(&self, sender: Sender, now: Instant) -> bool {
+        let is_fast =
+            |it: &SenderRecord| it.get_speed(now) == BodySpeed::Fast && now >= it.suspected_until;
+        self.0.peek(&sender).is_some_and(is_fast)
+    }
+
     /// Records that a body with `speed` has held its permit for another `duration`.
     pub fn charge_sender(
         &mut self,
@@ -80,6 +89,10 @@ impl Senders {
     ) {
         let speed = if speed == BodySpeed::Unknown { self.get_speed(sender, now) } else { speed };
         let permit_time = self.get_permit_time(sender, now) + duration;
-        self.0.put(sender, SenderRecord { permit_time, speed, updated_at: now });
+        let suspected_until = match speed >= BodySpeed::Slow {
+            true => now + SPEED_RETENTION,
+            false => self.0.peek(&sender).map_or(now, |record| record.suspected_until),
+        };
+        self.0.put(sender, SenderRecord { permit_time, speed, updated_at: now, suspected_until });
     }
 }

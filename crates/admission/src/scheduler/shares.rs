@@ -20,7 +20,7 @@ pub(super) struct Demand {
     /// Whether the body may take long to arrive: it is not small, and its sender has not proved fast.
     pub may_be_slow: bool,
     pub can_be_retried: bool,
-    /// Whether the request is about to time out, although its sender keeps the minimum rate.
+    /// Whether the request is about to time out for good, although its sender keeps the minimum rate.
     pub is_about_to_fail: bool,
 }
 
@@ -87,12 +87,11 @@ impl PermitCounts {
             }
     }
 
-    /// Beyond the share of possibly slow bodies, a sender gets one permit to prove its speed or to
-    /// save its upload, and the share grows by an eighth for bodies that are about to time out. The last
+    /// Beyond the share of possibly slow bodies, a sender that is not slow gets one permit to prove
+    /// its speed, and the share grows by an eighth for bodies that are about to fail. The last
     /// sixteenth goes only to bodies that can be evicted.
     fn is_within_slow_shares(&self, demand: Demand) -> bool {
-        let deserves_trial = demand.speed < BodySpeed::Slow
-            || demand.speed == BodySpeed::Slow && !demand.can_be_retried;
+        let deserves_trial = demand.speed < BodySpeed::Slow;
         let has_body = self.counts.get_count(Share::PossiblySlowOf(demand.sender)) > 0;
         let unevictable_limit = self.permit_count - self.permit_count / 16;
         let slow_limit = match demand.is_about_to_fail {

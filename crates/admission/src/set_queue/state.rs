@@ -22,7 +22,8 @@ const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
 const MAX_STARTED_BODY_COUNT: u64 = 128;
 const MIN_TARGET_DELAY: Duration = Duration::from_secs(1);
 /// The oldest uploads that have this many parts waiting or at the disks share the set equally, as all do
-/// at an ordinary peak. Newer ones get what those leave, and what their deadlines require.
+/// at an ordinary peak. Newer ones get what those leave, and what their deadlines require. The number
+/// falls by one for every two parts beyond it, because uploads that share the set all finish late.
 const EQUAL_SHARE_PART_COUNT: u64 = 256;
 /// Without a grant or a report for this long, one body goes to measure the delay again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -196,8 +197,10 @@ impl QueueState {
         let body_time = self.predict_service_time(self.mean_body_bytes);
         let started_count =
             (TARGET_DELAY.div_duration_f64(body_time) as u64).min(MAX_STARTED_BODY_COUNT);
+        let max_sharing_count = (EQUAL_SHARE_PART_COUNT - started_count) as usize;
+        let excess_count = waiters.len().saturating_sub(max_sharing_count);
         let last_sharing_order = waiters
-            .get((EQUAL_SHARE_PART_COUNT - started_count) as usize - 1)
+            .get((max_sharing_count - 1).saturating_sub(excess_count / 2))
             .map_or(u64::MAX, |(_, waiter)| waiter.get_creation_order());
         waiters.sort_by_cached_key(|(_, waiter)| {
             let creation_order = waiter.upload.map_or(0, |_| waiter.get_creation_order());

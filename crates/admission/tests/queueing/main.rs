@@ -32,6 +32,7 @@ async fn no_master_fails_while_the_parts_in_flight_take_up_to_120_seconds() {
         let clients = create_clients_without_quota(client_count);
         let outcome = run_one_group(Scenario::new(clients, seconds)).await;
         assert!(outcome.failed_masters.is_empty() && outcome.goodput > 0.95, "{outcome:?}");
+        assert_eq!(outcome.parts_by_attempt[2] > 0, seconds > 100, "{outcome:?}");
     }
 }
 
@@ -55,7 +56,7 @@ async fn overload_fails_masters_before_they_use_the_disks() {
     for scenario in long_masters.into_iter().chain([small_queue, short_masters]) {
         let Outcome { failed_masters, goodput, .. } = run_one_group(scenario).await;
         let failed_count = failed_masters.len();
-        assert!(failed_count > 0 && goodput > 0.8, "{failed_count} failed, goodput {goodput}");
+        assert!(failed_count > 0 && goodput > 0.9, "{failed_count} failed, goodput {goodput}");
     }
 }
 
@@ -95,7 +96,7 @@ async fn retry_quotas_of_the_oldest_uploads_last_if_two_attempts_do_not_cover_al
 #[tokio::test(start_paused = true)]
 async fn masters_finish_while_they_arrive_faster_than_the_set_writes_them() {
     let master_time = Duration::from_millis(4096);
-    for (overload_factor, expected_goodput) in [(2, 0.85), (4, 0.7)] {
+    for (overload_factor, expected_goodput) in [(2, 0.95), (4, 0.8)] {
         let arrival_interval = Some(master_time / overload_factor);
         let clients = Clients { parts_per_master: 300, arrival_interval, ..Clients::new(1) };
         let scenario = Scenario {

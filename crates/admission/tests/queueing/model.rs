@@ -181,7 +181,8 @@ impl Client<'_> {
         for _ in 0..if transfer_time.is_zero() { 0 } else { chunk_count } {
             let chunk_start = Instant::now();
             let mut transfer = pin!(async {
-                let _link = if self.group.shares_link { Some(self.link.lock().await) } else { None };
+                let _link =
+                    if self.group.shares_link { Some(self.link.lock().await) } else { None };
                 sleep(transfer_time / chunk_count).await;
             });
             while timeout(CHECK_INTERVAL, &mut transfer).await.is_err() && !progress.is_evicted() {

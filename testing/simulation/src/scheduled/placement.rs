@@ -77,7 +77,8 @@ fn key_that_returns_to_its_full_home_during_a_create_leaves_it_again() -> Result
         // The key returns after 1 s, between the placement of the next upload and its proposal.
         sleep(Duration::from_millis(600)).await;
         delay_calls(world, move |sender, call| {
-            (sender == writer && call.method == Propose::METHOD).then_some(Duration::from_millis(800))
+            (sender == writer && call.method == Propose::METHOD)
+                .then_some(Duration::from_millis(800))
         });
         let deadlines = create_deadlines(Duration::from_secs(25));
         let creation =

@@ -1,148 +1,6 @@
+//! The permits that slow sets and senders leave free, or lose by eviction.
+
 use super::*;
-
-const TIMEOUT: Duration = Duration::from_secs(50);
-
-struct Fixture {
-    scheduler: Scheduler,
-    now: Instant,
-    decisions: BTreeMap<Ticket, Result<(), Refusal>>,
-    /// Whether new requests have a grant of their set.
-    is_ready: bool,
-}
-
-fn create_request(set: u32, upload: u64, part: PartNumber, attempt: u32) -> Request {
-    Request {
-        set: SetId(set),
-        part: Some((UploadId { number: 1, nonce: upload }, part)),
-        attempt,
-        timeout: None,
-        size: 20 << 20,
-        origin: Default::default(),
-    }
-}
-
-fn make_put_of_own_client(request: &mut Request) {
-    request.origin.client_id = request.get_upload().unwrap().nonce;
-    request.part = None;
-}
-
-fn write_contended_key(request: &mut Request) {
-    (request.part, request.origin.contended_key) = (None, Some(barrow_types::RegisterId([1; 32])));
-}
-
-impl Fixture {
-    fn new(permits: usize, queue_limit: usize) -> Self {
-        let (limits, now) =
-            (Limits { permits, queue_limit, queue_timeout: TIMEOUT }, Instant::now());
-        Self {
-            scheduler: Scheduler::new(limits, now),
-            now,
-            decisions: BTreeMap::new(),
-            is_ready: true,
-        }
-    }
-
-    fn submit_request(&mut self, request: Request) -> Ticket {
-        let (ticket, entry) = self.scheduler.create_entry(request, self.now);
-        self.scheduler.add_waiter(ticket, entry, self.is_ready, self.now);
-        ticket
-    }
-
-    fn submit_attempt(&mut self, set: u32, upload: u64, part: PartNumber, attempt: u32) -> Ticket {
-        self.submit_request(create_request(set, upload, part, attempt))
-    }
-
-    fn submit_parts<const N: usize>(&mut self, set: u32, upload: u64) -> [Ticket; N] {
-        std::array::from_fn(|index| self.submit_attempt(set, upload, index as PartNumber + 1, 1))
-    }
-
-    /// Submits parts of `count` uploads for set 0, each as `change` leaves it.
-    fn submit_requests(&mut self, count: u64, change: impl Fn(&mut Request)) -> Vec<Ticket> {
-        let submit_request = |upload| {
-            let mut request = create_request(0, upload, 1, 1);
-            change(&mut request);
-            self.submit_request(request)
-        };
-        (100..100 + count).map(submit_request).collect()
-    }
-
-    /// Sets the speed of all bodies that have a permit, and lets the scheduler see it.
-    fn set_speeds(&mut self, speed: BodySpeed) {
-        self.scheduler.granted.values().for_each(|it| it.request.origin.progress.set_speed(speed));
-        self.advance_time(PLAN_INTERVAL);
-    }
-
-    fn advance_time(&mut self, duration: Duration) {
-        self.now += duration;
-        self.scheduler.grant_permits(self.now);
-    }
-
-    /// Removes the bodies that the scheduler evicts now, and returns their number.
-    fn remove_evicted_bodies(&mut self) -> usize {
-        self.scheduler.evict_slow_bodies(self.now);
-        let holders = self.scheduler.granted.iter();
-        let evicted = holders.filter(|(_, holder)| holder.request.origin.progress.is_evicted());
-        let tickets = Vec::from_iter(evicted.map(|(&ticket, _)| ticket));
-        tickets.iter().for_each(|&ticket| self.remove_request(ticket));
-        tickets.len()
-    }
-
-    fn remove_request(&mut self, ticket: Ticket) {
-        self.scheduler.remove_request(ticket, self.now);
-    }
-
-    fn get_decision(&mut self, ticket: Ticket) -> Option<Result<(), Refusal>> {
-        self.decisions.extend(self.scheduler.drain_decisions());
-        self.decisions.get(&ticket).copied()
-    }
-
-    fn count_granted(&mut self, tickets: &[Ticket]) -> usize {
-        tickets.iter().filter(|&&ticket| self.get_decision(ticket) == Some(Ok(()))).count()
-    }
-}
-
-#[test]
-fn refused_part_goes_first_without_an_attempt_header() {
-    let mut fixture = Fixture::new(1, 8);
-    let [holder, refused, older] = fixture.submit_parts(0, 1);
-    fixture.scheduler.expire_request(refused, fixture.now);
-    assert_eq!(fixture.get_decision(refused), Some(Err(Refusal::Timeout)));
-    let retry = fixture.submit_attempt(0, 1, 2, 1);
-    fixture.remove_request(holder);
-    assert_eq!([retry, older].map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None]);
-}
-
-#[test]
-fn retry_displaces_the_newest_first_attempt_from_a_full_queue() {
-    let mut fixture = Fixture::new(1, 2);
-    let [_, older, newer] = fixture.submit_parts(0, 1);
-    let retry = fixture.submit_attempt(0, 1, 9, 2);
-    assert_eq!(fixture.get_decision(newer), Some(Err(Refusal::QueueFull)));
-    assert_eq!([older, retry].map(|ticket| fixture.get_decision(ticket)), [None, None]);
-}
-
-#[test]
-fn sender_that_has_held_permits_longest_goes_last_until_its_retry_is_about_to_time_out() {
-    for (wait_seconds, expected) in [(10, [None, Some(Ok(()))]), (45, [Some(Ok(())), None])] {
-        let mut fixture = Fixture::new(1, 8);
-        let [holder] = fixture.submit_parts(0, 1);
-        let retry = fixture.submit_attempt(0, 1, 2, 2);
-        fixture.advance_time(Duration::from_secs(wait_seconds));
-        let [other] = fixture.submit_parts(0, 2);
-        fixture.remove_request(holder);
-        assert_eq!([retry, other].map(|ticket| fixture.get_decision(ticket)), expected);
-    }
-}
-
-#[test]
-fn small_body_precedes_large_ones() {
-    let mut fixture = Fixture::new(1, 8);
-    let parts = fixture.submit_requests(4, |_| {});
-    fixture.advance_time(Duration::from_secs(3));
-    let small = fixture.submit_requests(1, |it| (it.part, it.size) = (None, 1000));
-    fixture.remove_request(parts[0]);
-    assert_eq!(fixture.count_granted(&small), 1);
-}
 
 #[test]
 fn slow_set_leaves_permits_to_a_recently_active_set() {
@@ -165,18 +23,27 @@ fn sender_gets_the_last_quarter_once_it_has_proved_fast() {
 }
 
 #[test]
-fn isolated_node_refuses_first_attempts_and_queues_retries() {
-    let mut fixture = Fixture::new(1, 8);
-    let [holder, waiting] = fixture.submit_parts(0, 1);
-    fixture.scheduler.set_isolated(true, fixture.now);
-    assert_eq!(fixture.get_decision(waiting), Some(Err(Refusal::Isolated)));
-    fixture.remove_request(holder);
-    let [new] = fixture.submit_parts(0, 2);
-    assert_eq!(fixture.get_decision(new), Some(Err(Refusal::Isolated)));
-    let [retry_without_header] = fixture.submit_parts(0, 2);
-    assert_eq!(fixture.get_decision(retry_without_header), None);
-    fixture.scheduler.set_isolated(false, fixture.now);
-    assert_eq!(fixture.get_decision(retry_without_header), Some(Ok(())));
+fn earlier_bodies_prove_a_client_fast_only_if_they_are_recent_and_none_was_slow() {
+    use BodySpeed::{Fast, Slow};
+    // Each earlier body has a speed, and the minutes that pass after it.
+    for (bodies, may_be_stream, expected_count) in [
+        (&[(Fast, 1)][..], false, 8),
+        (&[(Fast, 1)], true, 6),
+        (&[(Fast, 3)], false, 6),
+        (&[(Slow, 0), (Fast, 1)], false, 6),
+        (&[(Slow, 3), (Fast, 1)], false, 8),
+    ] {
+        let mut fixture = Fixture::new(8, 64);
+        for &(speed, minutes) in bodies {
+            let tickets = fixture.submit_requests(1, |it| it.part = None);
+            fixture.set_speeds(speed);
+            fixture.remove_request(tickets[0]);
+            fixture.advance_time(Duration::from_mins(minutes));
+        }
+        let tickets = fixture
+            .submit_requests(8, |it| (it.part, it.origin.may_be_stream) = (None, may_be_stream));
+        assert_eq!(fixture.count_granted(&tickets), expected_count, "{bodies:?}");
+    }
 }
 
 #[test]
@@ -264,10 +131,31 @@ fn slow_sender_evicts_only_bodies_below_the_minimum_rate() {
 }
 
 #[test]
+fn sender_below_the_minimum_rate_evicts_its_own_body_only_if_it_may_be_several_programs() {
+    for (is_put_object, expected_count) in [(false, 0), (true, 1)] {
+        let mut fixture = Fixture::new(1, 8);
+        let change = |it: &mut Request| it.part = it.part.filter(|_| !is_put_object);
+        fixture.submit_requests(1, change);
+        fixture.set_speeds(BodySpeed::BelowMinimum);
+        fixture.submit_requests(1, change);
+        assert_eq!(fixture.remove_evicted_bodies(), expected_count);
+    }
+}
+
+#[test]
+fn evicted_part_is_a_retry_without_an_attempt_header() {
+    let mut fixture = Fixture::new(1, 8);
+    let [_] = fixture.submit_parts(0, 1);
+    fixture.set_speeds(BodySpeed::BelowMinimum);
+    let [_] = fixture.submit_parts(0, 2);
+    assert_eq!(fixture.remove_evicted_bodies(), 1);
+    let [retry] = fixture.submit_parts(0, 1);
+    assert_eq!(fixture.scheduler.waiting[&retry].waiter.retry_count, 1);
+}
+
+#[test]
 fn unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies() {
-    for (may_be_stream, attempt, client_count) in
-        [(true, 1, 1), (true, 1, 2), (false, 3, 1), (false, 1, 1)]
-    {
+    for (may_be_stream, attempt, client_count) in [(true, 1, 1), (true, 1, 2), (false, 3, 1)] {
         let mut fixture = Fixture::new(32, 64);
         let submit_puts = |fixture: &mut Fixture, count, client_id, size| {
             fixture.submit_requests(count, |it| {
@@ -298,21 +186,6 @@ fn count_granted_parts(fixture: &mut Fixture) -> usize {
 }
 
 #[test]
-fn requeued_request_frees_its_permit_and_keeps_its_rank() {
-    let mut fixture = Fixture::new(1, 8);
-    let [first, second, third] = fixture.submit_parts(0, 1);
-    assert_eq!(fixture.get_decision(first), Some(Ok(())));
-    fixture.decisions.clear();
-    let entry = fixture.scheduler.remove_request(first, fixture.now).unwrap();
-    fixture.scheduler.add_waiter(first, entry, false, fixture.now);
-    assert_eq!([first, second].map(|ticket| fixture.get_decision(ticket)), [None, Some(Ok(()))]);
-    fixture.advance_time(Duration::from_millis(500));
-    fixture.scheduler.record_set_grant(first, fixture.now);
-    fixture.remove_request(second);
-    assert_eq!([first, third].map(|ticket| fixture.get_decision(ticket)), [Some(Ok(())), None]);
-}
-
-#[test]
 fn slow_streams_of_many_clients_leave_a_permit() {
     let mut fixture = Fixture::new(32, 64);
     fixture.submit_requests(32, |it| {
@@ -332,7 +205,21 @@ fn slow_upload_exceeds_its_share_only_with_a_last_attempt() {
     fixture.set_speeds(BodySpeed::Slow);
     fixture.remove_request(first);
     let attempts = [1, 2, 3].map(|attempt| fixture.submit_attempt(0, 1, attempt as u16, attempt));
+    assert_eq!(fixture.count_granted(&attempts), 0);
+    fixture.advance_time(TIMEOUT - Duration::from_secs(5));
     assert_eq!(attempts.map(|ticket| fixture.get_decision(ticket)), [None, None, Some(Ok(()))]);
+}
+
+#[test]
+fn slow_share_grows_for_no_retryable_body_and_no_sender_below_the_minimum_rate() {
+    for (speed, attempt) in [(BodySpeed::Slow, 2), (BodySpeed::BelowMinimum, 3)] {
+        let mut fixture = Fixture::new(8, 64);
+        let _: [Ticket; 6] = fixture.submit_parts(0, 1);
+        fixture.set_speeds(speed);
+        let retry = fixture.submit_attempt(0, 1, 7, attempt);
+        fixture.advance_time(TIMEOUT - Duration::from_secs(5));
+        assert_eq!(fixture.get_decision(retry), None);
+    }
 }
 
 #[test]
