@@ -113,6 +113,15 @@ async fn retry_and_put_object_keep_their_turn_among_the_oldest_uploads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rare_grants_give_up_no_upload_that_the_rate_of_the_disks_can_sustain() {
+    let small = |nonce| Waiter { size: BODY_SIZE / 16, ..create_waiter(nonce, TIMEOUT) };
+    let mut waiters = Vec::from_iter((0..400).map(small));
+    waiters[399].deadline = Instant::now() + Duration::from_secs(15);
+    let waits = measure_waits(&SetQueue::default(), &waiters, create_report(|_| 600)).await;
+    assert!(waits[399] < 150, "the newest upload waited for {} ms", waits[399] * 100);
+}
+
+#[tokio::test(start_paused = true)]
 async fn fast_disks_get_a_second_of_work_however_many_bodies_that_is() {
     let report: DelayPredictor = Arc::new(|_, bytes| Duration::from_millis(bytes / BODY_SIZE));
     let waits =
