@@ -168,6 +168,12 @@ In the two schedules of a paused reset, the second reset now passes `--abandon-i
 Tests that reset a single set with fewer than 4 survivors now name old disks with `--from`, or keep 4 survivors. The full successor's test expects
 its omitted keys in the export bucket.
 
+## The manifest of a refused Complete
+
+A Complete that gets 412 can leave its early manifest on all 12 disks, and a tester suspected that salvage takes it for a publication. It does not: salvage starts from records, and reads a manifest only by the
+hash that a version names. `manifest_of_a_refused_complete_is_neither_restored_nor_exported` shows that on a running cluster, and passed without any change. Only a drain looks for any manifest, to skip
+that upload in its later passes. The target then fetches later parts after the commit, which still requires 9 other holders of each.
+
 ## The testers' scripts
 
 Of 119 scripts from the tests of earlier releases, 118 pass. The other shows `s5cmd sync --delete`, which the known issues list among the cases that Barrow

@@ -29,6 +29,6 @@ winner of each race, linearizable hot keys and exact reads. Partitions, power lo
 
 Leads, none of them confirmed:
 
-- A Complete that gets 412 leaves its early manifest on all 12 disks. Drains take a manifest for a publication, and **salvage may too**. Salvage was not tested.
+- A Complete that gets 412 leaves its early manifest on all 12 disks. Drains take a manifest for a publication, and **salvage may too**. Salvage was not tested. It [does not](../reset-and-salvage.md#the-manifest-of-a-refused-complete).
 - `HintOffers::finish_hint` counts a failed hint as progress, which could prolong a Complete.
 - Once, shards that were removed from idle open uploads were still missing after 22 s. Status reported them.
