@@ -97,6 +97,7 @@ struct Scheduler {
     /// When the earliest running timer expires.
     timer_deadline: Mutex<Option<Instant>>,
     ready_to_sync: Notify,
+    job_finished: Notify,
     /// Present while the registers wait for the end of a group. It is locked after `queue`.
     register_request: Mutex<Option<oneshot::Sender<RegisterTurn>>>,
     has_stale_files: Arc<AtomicBool>,
@@ -110,6 +111,7 @@ impl DiskIo {
             environment: OnceLock::new(),
             timer_deadline: Mutex::default(),
             ready_to_sync: Notify::new(),
+            job_finished: Notify::new(),
             register_request: Mutex::default(),
             has_stale_files: Arc::default(),
         }))
@@ -257,6 +259,7 @@ impl DiskIo {
                         queue.responded_at = now;
                     }
                 });
+                io.0.job_finished.notify_waiters();
                 io.start_jobs();
             }));
         }

@@ -390,6 +390,10 @@ impl<J> Queue<J> {
         }
     }
 
+    pub fn has_running_write(&self) -> bool {
+        self.running.iter().any(|job| job.transfer.is_write())
+    }
+
     pub fn count_running_jobs(&self) -> usize {
         self.running.len()
     }

@@ -15,6 +15,8 @@ use crate::File;
 const MAX_REPEAT_COUNT: usize = 3;
 /// A group does not end while its first write hangs, and ends late on a slow disk.
 const REGISTER_TURN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write that takes longer has not merely entered the drive's cache.
+const RUNNING_WRITE_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Once its group is due, only metadata jobs start until this is dropped.
 pub(crate) struct SyncTurn<'a>(&'a DiskIo);
@@ -41,6 +43,17 @@ impl RegisterTurn {
         if let Self::Interruption(interruption) = self {
             interruption.has_synced = true;
         }
+    }
+
+    /// Returns whether another fsync may follow in this turn, while the head is still at the registers.
+    pub fn try_extend(&mut self) -> bool {
+        let Self::Interruption(Interruption { io, has_synced: has_synced @ true }) = self else {
+            return false;
+        };
+        let (slices, now) = (&mut io.0.queue.lock().slices, Instant::now());
+        slices.end_interruption(true, now);
+        *has_synced = !slices.try_interrupt_group(now);
+        !*has_synced
     }
 }
 
@@ -92,19 +105,34 @@ impl DiskIo {
     /// once at the end of each group, and keeps its transfers paused until the result is dropped.
     pub(crate) async fn wait_for_register_turn(&self) -> RegisterTurn {
         let (sender, receiver) = oneshot::channel();
-        {
+        let may_interrupt = {
             let mut queue = self.0.queue.lock();
             if !queue.slices.has_seeking_group() {
                 return RegisterTurn::Immediate;
-            } else if queue.slices.try_interrupt_group(Instant::now()) {
-                let interruption = Interruption { io: self.clone(), has_synced: false };
-                return RegisterTurn::Interruption(interruption);
             }
-            *self.0.register_request.lock() = Some(sender);
+            let may_interrupt = queue.slices.try_interrupt_group(Instant::now());
+            *self.0.register_request.lock() = (!may_interrupt).then_some(sender);
+            may_interrupt
+        };
+        if may_interrupt {
+            let interruption = Interruption { io: self.clone(), has_synced: false };
+            _ = timeout(RUNNING_WRITE_TIMEOUT, self.wait_for_running_writes()).await;
+            return RegisterTurn::Interruption(interruption);
         }
         self.expedite_sync();
         let granted = timeout(REGISTER_TURN_TIMEOUT, receiver).await;
         granted.ok().and_then(Result::ok).unwrap_or(RegisterTurn::Immediate)
+    }
+
+    /// Commands that wait behind a flush reach the drive together, and it resumes at whichever is nearest.
+    async fn wait_for_running_writes(&self) {
+        loop {
+            let job_finished = self.0.job_finished.notified();
+            if !self.0.queue.lock().has_running_write() {
+                return;
+            }
+            job_finished.await;
+        }
     }
 
     /// Lets the registers be fsynced if they wait for that, and returns afterwards.

@@ -97,12 +97,16 @@ async fn run_writer(
     mut queue: mpsc::Receiver<Operation>,
     changes: broadcast::Sender<Vec<RegisterId>>,
 ) {
+    let mut extended_turn = None;
     loop {
         let mut operations = Vec::new();
         if queue.recv_many(&mut operations, MAX_BATCH_SIZE).await == 0 {
             return;
         }
-        let mut turn = io.wait_for_register_turn().await;
+        let mut turn = match extended_turn.take() {
+            Some(turn) => turn,
+            None => io.wait_for_register_turn().await,
+        };
         let remaining_count = MAX_BATCH_SIZE - operations.len();
         operations.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(remaining_count));
         let (database, space) = (database.clone(), space.clone());
@@ -132,5 +136,6 @@ async fn run_writer(
                 _ = changes.send(changed_registers);
             }
         }
+        extended_turn = (!queue.is_empty() && turn.try_extend()).then_some(turn);
     }
 }

@@ -247,6 +247,29 @@ async fn group_is_expedited_only_for_an_upload_that_waits_for_it() {
 }
 
 #[tokio::test]
+async fn register_turn_waits_for_a_running_write_and_is_extended_within_its_credit() {
+    let fixture = Fixture::new().await;
+    let (disk, barrier) = (&fixture.disk, Arc::new(Barrier::new(2)));
+    open_group_on_hard_disk(disk).await;
+    let (request, job_barrier) =
+        (Request::new(IoClass::Client, Transfer::Write(1)), barrier.clone());
+    let mut write = Box::pin(disk.run_request(request, move |_, _| Ok(job_barrier.wait())));
+    assert!((&mut write).now_or_never().is_none());
+    let mut turn = Box::pin(disk.0.io.wait_for_register_turn());
+    let has_waited = (&mut turn).now_or_never().is_none();
+    barrier.wait();
+    assert!(has_waited);
+
+    let mut turn = turn.await;
+    assert!(!turn.try_extend());
+    let extensions = [(); 8].map(|()| {
+        turn.record_sync();
+        turn.try_extend()
+    });
+    assert_eq!(extensions, [true, true, true, true, true, true, true, false]);
+}
+
+#[tokio::test]
 async fn frequent_register_changes_wait_for_the_end_of_the_group() {
     let fixture = Fixture::new().await;
     let (disk, is_synced) = (&fixture.disk, Arc::new(AtomicBool::new(false)));
