@@ -48,8 +48,8 @@ const LANE_CLASSES: [IoClass; 7] = [
     IoClass::Replication,
 ];
 /// Shares of a saturated disk, by lane: metadata (unused), the writes, small reads and large reads of
-/// clients, repair, scrub and replication. Against client writes alone, the last three get 14%, 3% and 10%.
-const LANE_WEIGHTS: [u64; 7] = [1, 56, 56, 56, 9, 2, 6];
+/// clients, repair, scrub and replication. Against client writes alone, the last three get 15%, 3% and 10%.
+const LANE_WEIGHTS: [u64; 7] = [1, 56, 56, 56, 10, 2, 6];
 /// What each waiting large read adds to the weight of its lane: about as much as each of the shards
 /// that a saturated disk has queued.
 const LARGE_READ_WEIGHT: u64 = 2;

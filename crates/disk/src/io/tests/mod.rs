@@ -178,7 +178,7 @@ fn repair_gets_its_share_of_a_saturated_disk_and_all_of_an_idle_one() {
         model.submit_writes(PLAIN, 2000);
         let finished = model.advance_time(20 * SECOND);
         let repair_count = finished.iter().filter(|write| write.class == IoClass::Repair).count();
-        assert!((100..=150).contains(&repair_count), "{repair_count} of {} writes", finished.len());
+        assert!((135..=165).contains(&repair_count), "{repair_count} of {} writes", finished.len());
     }
 }
 
