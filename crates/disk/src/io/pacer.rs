@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A write starts when the cache should have at most this much left. It covers a late thread.
-const LEAD_BYTES: u64 = 8 << 20;
+/// A write starts when the cache should have at most this much left. It covers a late thread. With 8 MiB,
+/// ext4 loses 2% to seeks.
+const LEAD_BYTES: u64 = 12 << 20;
 /// The rate of a smaller group is mostly that of its commit.
 const MIN_SAMPLE_BYTES: u64 = 16 << 20;
 /// Writes start this much faster than the measured rate, so that the drive never runs out of them.
