@@ -7,7 +7,7 @@
 //!    can take it.
 //! 2. The [`Admission`] of its gateway gives it one of a fixed number of permits.
 //!
-//! Every other class of request has a [`Pool`] of its own, so that it stays prompt while the queue of
+//! Every other class of request has a [`Pool`] of its own, so that it stays fast while the queue of
 //! bodies is full. Downloads also need [`ReadCredits`].
 
 mod admission;

@@ -1,6 +1,6 @@
 //! The `[memory]` section: one budget for the requests and the disks of a node.
 //!
-//! Requests have fixed bounds, which docs/capacity.md lists. The disks share what these leave.
+//! Requests have fixed bounds, and the disks share what these leave.
 
 use bytesize::ByteSize;
 use serde::Deserialize;
@@ -8,7 +8,8 @@ use serde::Deserialize;
 use crate::AdmissionConfig;
 use crate::error::{InvalidValue, check_range};
 
-/// Downloads, documents, manifests, replies, rebuilds and idle buffers.
+/// Downloads take up to 2.25 GiB, XML documents 1.8 GiB and rebuilds 1.5 GiB. Replies to other nodes,
+/// cached manifests and idle buffers take the rest.
 const FIXED_BYTES: u64 = 6 << 30;
 const BYTES_PER_PERMIT: u64 = 20 << 20;
 const BYTES_PER_WAITING_REQUEST: u64 = 512 << 10;

@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use serde::Deserialize;
 
 const MIN_DEFAULT_BUDGET_BYTES: u64 = 512 << 20;
-/// Has room for 512 shards of parts of 64 MiB.
+/// Has space for 512 shards of parts of 64 MiB.
 const MAX_DEFAULT_BUDGET_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Debug, Default, Deserialize)]

@@ -10,7 +10,8 @@ const EPOCH_SHIFT: u32 = u64::BITS;
 pub type StartNumber = u128;
 
 /// The sizes that define a register's fault tolerance. Any read quorum and any write quorum share
-/// `read + write - member_count` members, which masks one fewer members that have lost state.
+/// `read + write - member_count` members. A read sees a change while one of those still has it, so
+/// all the others may have lost their state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Quorums {
     pub member_count: usize,
@@ -45,9 +46,11 @@ impl StartVector {
         self.0.get(member).copied().unwrap_or(0)
     }
 
-    /// The caller must first merge the vectors of a catch-up quorum. They know every start that has
-    /// counted toward a write quorum, but may have lost others; the random `nonce` keeps the new
-    /// number distinct from those.
+    /// Gives `member` its next start number. The caller must first merge the vectors of a catch-up
+    /// quorum, which together know every start that has counted toward a write quorum.
+    ///
+    /// They may not know a start that was interrupted earlier, so the new number can have the same
+    /// counter as that one. The random `nonce` keeps the two numbers distinct.
     pub fn record_start(&mut self, member: usize, nonce: u32) {
         self.0.resize(self.0.len().max(member + 1), 0);
         let counter = (self.0[member] >> NONCE_BITS) + 1;

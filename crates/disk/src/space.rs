@@ -26,7 +26,7 @@ pub struct SpaceAccount(Mutex<State>);
 struct State {
     /// The last measurement, less the bytes charged since.
     space: Space,
-    /// The size of the last write that was refused, until there is room for it. Smaller writes are
+    /// The size of the last write that was refused, until there is space for it. Smaller writes are
     /// refused meanwhile, so that a disk is either full or not.
     refused_size: u64,
     /// Bytes of the running writes, which a measurement may not include yet.
@@ -79,7 +79,7 @@ impl SpaceAccount {
         }
     }
 
-    /// Calls `write`, which adds `size` bytes of shards, if there is room for them.
+    /// Calls `write`, which adds `size` bytes of shards, if there is space for them.
     pub fn charge_write(
         &self,
         size: u64,
@@ -102,12 +102,12 @@ impl SpaceAccount {
         self.0.lock().charge_reserve(0).is_ok()
     }
 
-    /// Fails unless there is room for a manifest or another record file of `size` bytes.
+    /// Fails unless there is space for a manifest or another record file of `size` bytes.
     pub fn charge_record_file(&self, size: u64) -> DiskResult<()> {
         self.0.lock().charge_reserve(size.next_multiple_of(barrow_buffer::ALIGNMENT as u64))
     }
 
-    /// Fails unless there is room for the registers to grow by `size` bytes.
+    /// Fails unless there is space for the registers to grow by `size` bytes.
     pub fn charge_register_growth(&self, size: u64) -> DiskResult<()> {
         let mut state = self.0.lock();
         state.charge_reserve(size).or_else(|error| {

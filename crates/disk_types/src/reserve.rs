@@ -74,7 +74,7 @@ impl DiskReport {
         self.space.available_bytes < get_reserve(self.space) / 16 * 5
     }
 
-    /// Whether a delete marker above an object with `shard_size` bytes on this disk leaves room for
+    /// Whether a delete marker above an object with `shard_size` bytes on this disk leaves space for
     /// deletions. The markers of a whole disk of large objects fit into an eighth of the reserve.
     pub fn has_space_for_marker(&self, shard_size: u64) -> bool {
         let object_count = self.space.total_bytes / shard_size.max(1);

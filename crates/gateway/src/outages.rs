@@ -1,6 +1,6 @@
 //! Waits for gaps in a set's quorum.
 //!
-//! A stock client makes three attempts within 3 s, and none after a 507. A prompt error would
+//! A stock client makes three attempts within 3 s, and none after a 507. An immediate error would
 //! therefore let a gap of seconds fail a whole upload.
 
 use std::pin::pin;

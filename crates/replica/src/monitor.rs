@@ -64,7 +64,7 @@ fn estimate_client_writes(replica: &Replica) -> WriteEstimate {
     WriteEstimate { delay: writes.delay.saturating_sub(hint_delay), ..writes }
 }
 
-/// Returns the median delay and the median rate of the peers that answer promptly.
+/// Returns the median delay and the median rate of the peers that answer in time.
 async fn read_peer_median(replica: &Replica) -> Result<WriteEstimate, &'static str> {
     let peers = MemberSet::ALL - MemberSet::from_iter([replica.member]);
     let replies = replica.set.call_members(peers, &Ping).take_until(sleep(CHECK_INTERVAL));

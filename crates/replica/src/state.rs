@@ -53,7 +53,7 @@ pub struct Activity {
     pub slow_since: Mutex<Option<Instant>>,
     /// The last slow period that was long enough for status to report it.
     reported_slow_period: Mutex<Option<Range<Instant>>>,
-    /// When each upload last opened a shard while space was scarce.
+    /// When each upload last opened a shard while space was low.
     pub competing_uploads: Mutex<BTreeMap<UploadRef, Instant>>,
     /// The uploads that have begun a part, stored or not, since their idle time was last measured.
     pub attempted_uploads: Mutex<BTreeSet<UploadRef>>,

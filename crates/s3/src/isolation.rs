@@ -1,6 +1,6 @@
 //! What a node does while it is cut off from the cluster but not from its clients.
 //!
-//! A first attempt gets a prompt 503, because its retry may reach another node. A retry waits for
+//! A first attempt gets an immediate 503, because its retry may reach another node. A retry waits for
 //! the partition to end, because its client may have no other node and few attempts left. Some
 //! clients do not number their attempts, so the node also remembers the requests that it has failed.
 

@@ -99,7 +99,7 @@ impl RecordReader {
         }
     }
 
-    /// Reads the socket once into `buffer`, which has room for a record, and leaves only
+    /// Reads the socket once into `buffer`, which has space for a record, and leaves only
     /// authenticated application data filled.
     fn poll_records(
         &mut self,

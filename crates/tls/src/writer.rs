@@ -83,7 +83,7 @@ impl RecordWriter {
         self.queue_message(ContentType::Alert, &[level, description.into()])
     }
 
-    /// The size limit of a record leaves room for a key update ahead of one without padding.
+    /// The size limit of a record leaves space for a key update ahead of one without padding.
     fn has_space_for_record(&self) -> bool {
         self.batch
             .as_ref()

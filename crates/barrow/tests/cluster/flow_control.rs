@@ -224,7 +224,7 @@ async fn oldest_upload_finishes_when_space_runs_out() -> Result<()> {
         (0..12).all(|index| status["nodes"][index]["disks"][0]["total_bytes"] == 32 * MIB)
     })
     .await?;
-    // Each disk has room for one master's shards of 18 MiB.
+    // Each disk has space for one master's shards of 18 MiB.
     let content = Content::new(1, 144 * MIB);
     let mut uploads = try_join_all(["a", "b"].map(|key| client.create_upload(BUCKET, key))).await?;
     // The second half of an id is the order of creation.

@@ -153,7 +153,7 @@ async fn full_disk_deletes_the_markers_of_a_published_upload() -> Result<()> {
 async fn set_with_two_full_disks_takes_no_new_upload() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     limit_capacity(&cluster, 2, CAPACITY).await?;
-    // This object starts with room on every disk, but its shards exceed the small ones.
+    // This object starts with space on every disk, but its shards exceed the small ones.
     let put = client.put_object(BUCKET, "large", Content::new(1, 8 * CAPACITY)).await;
     assert_eq!(get_error_status(put), INSUFFICIENT_STORAGE);
 
@@ -394,7 +394,7 @@ async fn outage_beside_two_full_disks_is_not_reported_as_a_full_set() -> Result<
     let (cluster, client) = start_cluster_with(builder).await?;
     let upload = client.create_upload(BUCKET, "master").await?;
     fill_disks_until(&cluster, &client, 1, RESERVE_BYTES / 8).await?;
-    // The full disk has no room for the last of these registers.
+    // The full disk has no space for the last of these registers.
     for index in 0..120 {
         let content = Content::new(index, if index < 30 { 10_000 } else { 1 });
         client.put_object(BUCKET, &format!("small{index}"), content).await?;

@@ -49,7 +49,7 @@ async fn node_cannot_stop_while_an_object_or_a_part_needs_its_shard() -> Result<
     }
     client.upload_part(&upload, 1, Content::new(1, 64 * MIB)).await?;
     client.put_object(BUCKET, "object", Content::new(2, 64 * MIB)).await?;
-    // The three disks serve again, but have no room for the shards that they missed.
+    // The three disks serve again, but have no space for the shards that they missed.
     for disk_id in disk_ids {
         cluster.set_fault(disk_id, "--error-rate 0 --capacity 8MB").await?;
     }

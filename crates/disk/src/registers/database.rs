@@ -1,6 +1,6 @@
 //! One opening of the database file. Everything here blocks.
 //!
-//! If the file system has no room for a checkpoint, the next opening freezes the file. Checkpoints
+//! If the file system has no space for a checkpoint, the next opening freezes the file. Checkpoints
 //! then stay in memory, so every change is logged and the log is never emptied. The disk still
 //! votes and answers, and refuses changes once its log is full.
 

@@ -15,7 +15,7 @@ use crate::space::SpaceAccount;
 const REGISTER_OVERHEAD_BYTES: usize = 256;
 /// Completing, aborting and most deletions add less than this to a register, and are never refused.
 const FREE_GROWTH_BYTES: usize = 1024;
-/// A frozen database logs proposals up to this size, which leaves room for some deletions.
+/// A frozen database logs proposals up to this size, which leaves space for some deletions.
 pub(super) const MAX_FROZEN_LOG_SIZE: u64 = 352 << 10;
 /// The same for copies, which a disk needs to vote again. It fits into the preallocated blocks.
 pub(super) const MAX_FROZEN_LOG_SIZE_WITH_COPIES: u64 = 504 << 10;
@@ -42,7 +42,7 @@ impl GrowthLimit {
         }
     }
 
-    /// Fails unless there is room for `state` to hold `payload`.
+    /// Fails unless there is space for `state` to hold `payload`.
     pub fn charge_payload(
         &self,
         id: RegisterId,

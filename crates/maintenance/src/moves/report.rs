@@ -43,7 +43,7 @@ impl Administration {
         Ok(has_feature())
     }
 
-    /// Like [`Self::refresh_moves`]. Returns `None` if the sets with the record do not answer promptly.
+    /// Like [`Self::refresh_moves`]. Returns `None` if the sets with the record do not answer in time.
     pub async fn attempt_move_refresh(&self) -> Option<MoveRecord> {
         timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await.ok()?.ok()
     }

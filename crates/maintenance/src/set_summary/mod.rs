@@ -36,7 +36,7 @@ pub(crate) const MAX_NAMED_OBJECTS: usize = 100;
 pub(crate) const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// With more uploads in progress than this, a command waits for later ones too.
 const MAX_AWAITED_UPLOADS: Limit<usize> = Limit::new(65_536, 1);
-/// A set is full without room for a part of this size, unless that is over 5% of its capacity.
+/// A set is full without space for a part of this size, unless that is over 5% of its capacity.
 const USUAL_PART_SIZE: u64 = 64 << 20;
 
 impl MaintainedReplica {

@@ -28,7 +28,7 @@ pub enum SpaceDemand {
     Answer { shard_size: u64 },
     /// An upload or tags. A full set refuses it.
     NewData,
-    /// Publishes a PutObject. The members outside `holders` must have room for a shard of `size`.
+    /// Publishes a PutObject. The members outside `holders` must have space for a shard of `size`.
     Shards { size: u64, holders: MemberSet },
 }
 

@@ -85,7 +85,7 @@ impl Replica {
     }
 
     /// A round without a write quorum would only unsettle a register, and one on full disks would take
-    /// the room that deletions need.
+    /// the space that deletions need.
     async fn check_writable_peers(&self) -> Result<(), StoreError> {
         let replies = self.set.call_members(!MemberSet::from_iter([self.member]), &CheckWrites);
         let writable = replies.filter(|(_, reply)| {

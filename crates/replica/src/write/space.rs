@@ -18,7 +18,7 @@ const ACTIVITY_RETENTION: Duration = Duration::from_secs(4);
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Replica {
-    /// Fails unless the disk has room for all announced shards, among them `shard` of `upload`.
+    /// Fails unless the disk has space for all announced shards, among them `shard` of `upload`.
     pub(crate) fn check_space(&self, upload: UploadRef, shard: &MeteredShard) -> DiskResult<()> {
         let report = self.disk.get_report();
         if report.has_ample_space() {

@@ -154,7 +154,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Writes and flushes all of `slices`, with one system call if the socket has room.
+/// Writes and flushes all of `slices`, with one system call if the socket has space.
 pub(super) async fn write_slices(
     writer: &mut (impl AsyncWrite + Unpin),
     mut slices: &mut [IoSlice<'_>],

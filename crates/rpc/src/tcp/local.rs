@@ -41,7 +41,7 @@ fn create_channel() -> (Box<dyn FrameSender>, Box<dyn FrameReceiver>) {
 /// `None` is the end marker. A channel that closes without it was reset.
 type Item = Option<Frame>;
 
-/// The permit reserves room for the end marker.
+/// The permit reserves space for the end marker.
 struct LocalSender(Option<(mpsc::Sender<Item>, mpsc::OwnedPermit<Item>)>);
 
 #[async_trait]

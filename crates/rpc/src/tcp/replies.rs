@@ -98,7 +98,7 @@ impl ReplySender {
 pub(super) struct ReplyReceiver(ReplySender);
 
 impl ReplyReceiver {
-    /// Every batch has room for a large reply, so that small ones cannot starve it.
+    /// Every batch has space for a large reply, so that small ones cannot starve it.
     fn fill_batch(&self, batch: &mut Vec<Message>) {
         let (mut queues, id) = (self.0.queues.0.lock(), self.0.connection_id);
         let small = std::iter::from_fn(|| queues.remove_reply(id, |it| it.small.pop_front()));

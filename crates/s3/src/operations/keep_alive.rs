@@ -1,6 +1,6 @@
 //! Responses to operations that can outlast a client's timeout.
 //!
-//! A prompt outcome gets its real status. Otherwise the response can be an *early 200*: whitespace
+//! An early outcome gets its real status. Otherwise the response can be an *early 200*: whitespace
 //! until the result or an `<Error>` follows, as on S3. A client that overlooks that error would take
 //! the status for an acknowledgement, and delete the source of a copy or upload that has failed.
 

@@ -14,7 +14,7 @@ const MIN_LATE_PERIOD: Duration = Duration::from_secs(2);
 /// The latencies of the calls to one set.
 #[derive(Default)]
 pub struct ReplyLatencies {
-    /// By member, the send times of the first and last of the late calls since a prompt one.
+    /// By member, the send times of the first and last of the late calls since one that was on time.
     late_calls: [Option<(Instant, Instant)>; SET_SIZE],
 }
 
@@ -25,7 +25,7 @@ impl ReplyLatencies {
         *calls = (now - sent_at >= LATE_REPLY_LATENCY).then_some((first_sent_at, sent_at));
     }
 
-    /// Returns none if a write quorum does not answer promptly, since the cause is then common.
+    /// Returns none if a write quorum does not answer in time, since the cause is then common.
     pub(crate) fn find_slow_members(&self) -> MemberSet {
         if self.late_calls.iter().flatten().count() > SET_SIZE - WRITE_QUORUM {
             return MemberSet::EMPTY;

@@ -3,7 +3,7 @@
 //! This module drives `barrow_consensus` over the network. `phases` sends one message to a set and
 //! waits for a quorum, `contention` chooses ballots and backoff, and the proposer locks serialize this node's
 //! proposers per register and let them skip the prepare phase. `space` refuses what `demand` says
-//! a full set has no room for. `queue` serializes the nodes that contend for one register, and
+//! a full set has no space for. `queue` serializes the nodes that contend for one register, and
 //! `read_batches` limits the concurrent reads of one.
 
 mod commit_marks;

@@ -38,7 +38,7 @@ pub async fn run_as_expiry<T>(change: impl Future<Output = T>) -> T {
     EXPIRY.scope((), change).await
 }
 
-/// Decides how many disks must have room for a write.
+/// Decides how many disks must have space for a write.
 #[derive(Clone, Copy)]
 pub enum WriteKind {
     /// A PutObject, a copy or a CreateMultipartUpload.
@@ -104,7 +104,7 @@ impl SetClient {
     }
 
     /// Returns the error for a write of `size` bytes that a full disk has refused. While as many disks
-    /// have room as `kind` needs, the write has failed because others were unavailable.
+    /// have space as `kind` needs, the write has failed because others were unavailable.
     pub async fn explain_full_disk(&self, size: u64, kind: WriteKind) -> StoreError {
         let required_count = match kind {
             WriteKind::NewUpload => MIN_NEW_HOLDERS,
@@ -123,12 +123,12 @@ impl SetClient {
         select_full_members(&self.find_scarce_disks().await, size).len()
     }
 
-    /// Returns the members whose last report has no room for a few parts of `size` bytes.
+    /// Returns the members whose last report has no space for a few parts of `size` bytes.
     pub fn list_full_members(&self, size: u64) -> MemberSet {
         select_full_members(&self.list_scarce_reports(MemberSet::ALL), size)
     }
 
-    /// Returns those of `members` whose last report has no room for all their missing shards of `parts`.
+    /// Returns those of `members` whose last report has no space for all their missing shards of `parts`.
     pub fn list_incompletable_members(
         &self,
         members: MemberSet,

@@ -24,8 +24,8 @@ pub struct Headroom {
     pub demand_bytes: usize,
     /// For a later one. Read-ahead leaves a quarter of the budget to demands.
     pub read_ahead_bytes: usize,
-    /// For a window above the standard size: a power of two, or zero. Such windows leave room for
-    /// the read-ahead of other readers, and one set has room for three of the largest.
+    /// For a window above the standard size: a power of two, or zero. Such windows leave space for
+    /// the read-ahead of other readers, and one set has space for three of the largest.
     pub large_window_bytes: usize,
 }
 

@@ -118,7 +118,7 @@ impl AttemptOrdering {
     async fn read_timing(&self) -> Result<RequestTiming, StoreError> {
         let requested_at = Instant::now();
         let now = self.set.read_clock().await?;
-        // The reading is as old as its replies, which can precede a rival's correct signature.
+        // The reading is as old as its replies, so a conflicting attempt can be correctly signed later.
         let max_signing_time = now.add_duration(requested_at.elapsed() + CLOCK_TOLERANCE);
         let age = self.permit.get_request_age();
         Ok(RequestTiming {

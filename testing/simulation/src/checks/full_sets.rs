@@ -126,7 +126,7 @@ pub async fn check_repair_beside_full_drives(workload: &Workload<'_>, key: &Key)
     for key in workload.list_keys(&key.bucket) {
         upload_master(workload, key).await?;
     }
-    // This waits for the late shards, for which a full drive would have no room.
+    // This waits for the late shards, for which a full drive would have no space.
     get_status(workload).await?;
     let members = random.choose_indexes(random.generate_in(5..=SET_SIZE), SET_SIZE);
     let (new_member, free_bytes) = (members[0], FULL_DRIVE_FREE_BYTES[2]);

@@ -62,7 +62,7 @@ pub fn list_hardware_problems(
             set,
             ..problem
         }));
-        // A worker also fails because of other disks, so no path invites the replacement of this one.
+        // A worker also fails because of other disks, so no path suggests replacing this one.
         problems.extend(list_worker_problems(disk).map(|problem| Problem { set, ..problem }));
     }
     problems
