@@ -117,7 +117,9 @@ async fn rare_grants_give_up_no_upload_that_the_rate_of_the_disks_can_sustain() 
     let small = |nonce| Waiter { size: BODY_SIZE / 16, ..create_waiter(nonce, TIMEOUT) };
     let mut waiters = Vec::from_iter((0..400).map(small));
     waiters[399].deadline = Instant::now() + Duration::from_secs(15);
-    let waits = measure_waits(&SetQueue::default(), &waiters, create_report(|_| 600)).await;
+    // One body starts at once, and the others only as probes.
+    let report = create_report(|nonce| if nonce == 2 { 0 } else { 600 });
+    let waits = measure_waits(&SetQueue::default(), &waiters, report).await;
     assert!(waits[399] < 150, "the newest upload waited for {} ms", waits[399] * 100);
 }
 
