@@ -10,4 +10,4 @@
 
 **Cost:** An eviction comes up to 350 ms later.
 
-**Test:** `request_that_waits_for_its_set_evicts_no_body_and_is_no_permit_waiter` in `crates/admission/src/scheduler/tests.rs`.
+**Test:** `request_that_waits_for_its_set_evicts_no_body_and_is_no_permit_waiter` in `crates/admission/src/scheduler/tests/shares.rs`.

@@ -12,4 +12,4 @@ queues for its key's home but is failed by the key's real set counts like a copy
 **Cost:** A node runs at most 16 copies from one set at a time, and 24 in all.
 
 **Test:** `copies_from_one_set_hold_half_of_the_permits` in `crates/barrow/tests/cluster/s3_api/slow_bodies.rs`, and
-`copies_leave_permits_to_other_sources_and_to_the_parts_of_their_target` in `crates/admission/src/scheduler/tests.rs`.
+`copies_leave_permits_to_other_sources_and_to_the_parts_of_their_target` in `crates/admission/src/scheduler/tests/shares.rs`.

@@ -15,4 +15,4 @@ So a request that has waited for 3 s evicts a body beyond that share. Beside 64 
 **Cost:** Slow clients together get 24 of a node's 32 permits while others wait, and further bodies can time out in the queue. A body above the minimum
 rate can lose an attempt. [A later fix](slow_share_starves_requests_beside_free_permits.md) has narrowed both.
 
-**Test:** `crates/barrow/tests/cluster/s3_api/slow_bodies.rs`, and the tests of slow bodies in `crates/admission/src/scheduler/tests.rs`.
+**Test:** `crates/barrow/tests/cluster/s3_api/slow_bodies.rs`, and the tests of slow bodies in `crates/admission/src/scheduler/tests/shares.rs`.
