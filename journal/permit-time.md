@@ -1,6 +1,6 @@
 # Sharing a node's permits by time
 
-[set-queue.md](set-queue.md) decides when a set takes a body. This is about which of the granted bodies gets a permit of its node.
+[set-queue.md](set-queue.md) decides when a set takes a body. This is about which of the granted bodies gets a permit of its node. [admission-rules.md](admission-rules.md) has the later changes, and the gains of the exceptions.
 
 ## The problem
 

@@ -111,3 +111,11 @@ In one run of `bench scenario placement-slow-sets`, the other sets now reach 97%
 sets of a sample one after another, and the median Create of a common start took about 6 s instead of 3 s. A second choice now probes all remaining sets at once.
 
 **What remains.** A set whose disks have all become slow passes the probe. So does one that has written a shard in the last 5 s, until its parts show the new rate.
+
+## An empty key returned to its full home
+
+A tester got 507 for 44 of 1,099 writes beside an empty set, by writing a key again about 1 s after its deletion. Placement had found the key on the set with space, and left it there. The key then returned to its
+home before the upload was added.
+
+Turning that 507 into a retry would have missed a home that accepts the record, but has no room for the shards. So the change itself now has no effect on an empty key at its home, if the space of another set was checked,
+and the request places the key again. None of 1,050 writes fails. `key_that_returns_to_its_full_home_during_a_create_leaves_it_again` fails without that, and passes with 10 seed offsets.
