@@ -103,7 +103,7 @@ impl Replica {
         {
             let size = chunk.len() as u64;
             meter.measure_wait(writer.append(chunk)).await?;
-            meter.record_append(size);
+            meter.record_append(size, writer.get_buffered_bytes());
         }
         // A shard without its marker could hide that the attempt was acknowledged, so the marker is
         // durable before the shard is committed.

@@ -70,6 +70,10 @@ impl<'a> HedgedWriter<'a> {
         self.writer.append(chunk).await
     }
 
+    pub(crate) fn get_buffered_bytes(&self) -> u64 {
+        self.writer.get_buffered_bytes()
+    }
+
     pub(crate) async fn stage_shard(self, part: &PartInfo) -> DiskResult<StagedShard> {
         let (created_at, started_at) = (self.hedge.created_at, Instant::now());
         tokio::select! {

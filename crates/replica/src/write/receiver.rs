@@ -262,7 +262,9 @@ async fn append_chunk(
     chunk: Bytes,
 ) -> DiskResult<()> {
     let size = chunk.len() as u64;
-    meter.measure_wait(writer.append_chunk(chunk)).await.inspect(|()| meter.record_append(size))
+    meter.measure_wait(writer.append_chunk(chunk)).await?;
+    meter.record_append(size, writer.get_buffered_bytes());
+    Ok(())
 }
 
 fn describe_unexpected(command: &Command) -> CallError {

@@ -248,6 +248,11 @@ impl ShardWriter {
         Ok(())
     }
 
+    /// Returns the appended bytes that are not in the file yet.
+    pub fn get_buffered_bytes(&self) -> u64 {
+        self.buffer.get_size()
+    }
+
     fn has_full_extent(&self, extent_size: u64) -> bool {
         // The end of the shard is written together with the footer.
         let remaining = self.size_hint.and_then(|size| size.checked_sub(self.get_size().ok()?));

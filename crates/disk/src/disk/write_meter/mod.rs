@@ -161,10 +161,11 @@ impl WriteMeter {
         (shard.waits_for_disk, shard.active_at) = (waits_for_disk, now);
     }
 
-    fn record_append(&mut self, id: u64, size: u64, now: Instant) {
+    /// All but the last `max_buffered_bytes` of the shard count as written.
+    fn record_append(&mut self, id: u64, size: u64, max_buffered_bytes: u64, now: Instant) {
         let index = self.find_index(id);
         let shard = &mut self.shards[index];
-        let written_bytes = (shard.buffered_bytes + size).saturating_sub(MAX_COUNTED_BYTES);
+        let written_bytes = (shard.buffered_bytes + size).saturating_sub(max_buffered_bytes);
         shard.buffered_bytes = shard.buffered_bytes + size - written_bytes;
         shard.remaining_bytes = shard.remaining_bytes.saturating_sub(written_bytes);
         if written_bytes > 0 {
@@ -277,9 +278,13 @@ impl MeteredShard {
         meter.shards[meter.find_index(self.id)].remaining_bytes
     }
 
-    /// Records that the writer has accepted `size` more bytes.
-    pub fn record_append(&self, size: u64) {
-        self.disk.0.write_meter.lock().record_append(self.id, size, Instant::now());
+    /// Records that the writer has accepted `size` more bytes, and now has `buffered_bytes` in memory.
+    ///
+    /// A disk that does not seek writes many shards at once, in small extents. Counted only at their
+    /// commits, it would seem stalled and then fast. A hard disk's extents wait in its cache until then.
+    pub fn record_append(&self, size: u64, buffered_bytes: u64) {
+        let max_bytes = if self.disk.0.io.may_seek() { MAX_COUNTED_BYTES } else { buffered_bytes };
+        self.disk.0.write_meter.lock().record_append(self.id, size, max_bytes, Instant::now());
     }
 
     pub fn record_commit(mut self) {

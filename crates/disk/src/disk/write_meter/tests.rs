@@ -155,10 +155,10 @@ fn shard_of_a_slow_client_counts_only_at_first() {
 fn huge_shard_is_measured_while_it_is_written() {
     let mut fixture = Fixture::new();
     let id = fixture.meter.add_shard(1 << 40, fixture.now);
-    fixture.meter.record_append(id, MAX_COUNTED_BYTES, fixture.now);
+    fixture.meter.record_append(id, MAX_COUNTED_BYTES, MAX_COUNTED_BYTES, fixture.now);
     fixture.meter.set_waiting(id, true, fixture.now);
     fixture.now += Duration::from_millis(100);
-    fixture.meter.record_append(id, 5_000_000, fixture.now);
+    fixture.meter.record_append(id, 5_000_000, MAX_COUNTED_BYTES, fixture.now);
     fixture.assert_estimate(MAX_COUNTED_BYTES as f64 / 50e6, 50.0);
 }
 
