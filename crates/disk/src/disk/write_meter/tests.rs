@@ -163,6 +163,18 @@ fn huge_shard_is_measured_while_it_is_written() {
 }
 
 #[test]
+fn rate_of_interleaved_shards_is_known_before_their_commits() {
+    let mut fixture = Fixture::new();
+    let ids = Vec::from_iter((0..50).map(|_| fixture.meter.add_shard(8_000_000, fixture.now)));
+    ids.iter().for_each(|&id| fixture.meter.set_waiting(id, true, fixture.now));
+    for &id in ids.iter().cycle().take(4 * ids.len()) {
+        fixture.now += Duration::from_millis(10);
+        fixture.meter.record_append(id, 1_000_000, 0, fixture.now);
+    }
+    fixture.assert_estimate(2.0, 100.0);
+}
+
+#[test]
 fn disk_without_a_sample_is_assumed_to_write_one_large_shard_per_second() {
     let mut fixture = Fixture::new();
     for _ in 0..4 {

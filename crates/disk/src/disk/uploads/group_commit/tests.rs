@@ -92,6 +92,24 @@ async fn disk_uses_groups_only_while_it_seeks() {
 }
 
 #[tokio::test]
+async fn extents_count_before_their_commit_only_on_a_disk_that_does_not_seek() {
+    let disk = &Fixture::new().await.disk;
+    let count_written_bytes = || {
+        let (shard, _) = disk.announce_shard(8 << 20);
+        let initial_bytes = shard.get_remaining_bytes();
+        shard.record_append(3 << 20, 1 << 20);
+        initial_bytes - shard.get_remaining_bytes()
+    };
+    assert_eq!(count_written_bytes(), 0);
+    wait_until(|| {
+        disk.0.io.sync_and_measure(&FakeFile(|| Ok(()), None), None).unwrap();
+        !disk.0.io.may_seek()
+    })
+    .await;
+    assert_eq!(count_written_bytes(), 2 << 20);
+}
+
+#[tokio::test]
 async fn marker_waits_for_an_open_group_which_a_failed_write_also_ends() {
     let fixture = Fixture::new().await;
     let (disk, (part, _)) = (&fixture.disk, encode_part(1, 0, PART_SIZE));
