@@ -86,7 +86,7 @@ The model lacks the conditions of the remaining rules: unequal slow disks, late 
 
 ## Five slow senders and `bench --link-speeds`
 
-With parts of 512 KiB, one or two of the five slow masters failed in 9 of 9 runs, and in 7 of 9 with variants of the first change. We first blamed the bench's chunks of 64 KiB, and then the rule that a sender below the minimum rate
+With parts of 512 KiB, one or two of the five slow masters failed in 6 of 6 runs, and in 7 of 9 with variants of the first change. We first blamed the bench's chunks of 64 KiB, and then the rule that a sender below the minimum rate
 gets no help at its deadline. Without that rule, 3 of 3 runs failed too.
 
 A trace of every grant showed the cause. **A body ended 62 to 66 s after its arrival, whether it got its permit after 6 s or after 44 s.** A client sends its body after 1 s without `100 Continue`, and the sockets' buffers

@@ -36,7 +36,8 @@ pub(crate) struct Workload {
     /// Start no part after this time. Masters in progress complete with the parts they have
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub duration: Option<Duration>,
-    /// Comma-separated bytes per second that clients can send, which are assigned to them in turn
+    /// Comma-separated bytes per second that clients can send, which are assigned to them in turn.
+    /// Use parts of at least 4 MiB with slow links: a waiting part sends up to 1 MiB into socket buffers.
     #[arg(long, value_name = "SIZES", value_delimiter = ',', value_parser = parse_link_speed)]
     pub link_speeds: Vec<NonZeroU64>,
     /// Choose keys that pin the clients evenly to the sets of a cluster with `placement.sample_count = 1`
