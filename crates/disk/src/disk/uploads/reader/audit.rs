@@ -18,9 +18,9 @@ use crate::{Disk, DiskError, DiskResult, FileSystem, IoClass, OpenMode};
 const FOOTER_SAMPLE_SIZE: usize = 32;
 /// Footers that are read of an object which the disk already holds.
 const HOLDER_FOOTER_SAMPLE_SIZE: usize = 1;
-/// From this part size, which masters and frames have, shards that are known to be this member's get no footer
-/// check. A sample would cost a master of 24 parts a sixth of the time of writing it.
-const MIN_TRUSTED_PART_SIZE: u64 = 1 << 20;
+/// From this part size, shards that are known to be this member's get no footer check. A sample would cost
+/// a master of 24 parts a sixth of the time of writing it.
+const MIN_TRUSTED_PART_SIZE: u64 = 64 << 10;
 /// One job checks or discards at most this many shards.
 const BATCH_SIZE: usize = 256;
 const MAX_FOOTERS_PER_BATCH: usize = 8;
