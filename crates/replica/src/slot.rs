@@ -21,7 +21,7 @@ use barrow_types::{DiskId, Incarnation, Role};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::labels::get_labelled_position;
 use crate::monitor::monitor_disk;
@@ -36,6 +36,9 @@ const REPLACED_DISK_TIMEOUT: Duration = Duration::from_secs(3);
 pub const CATCH_UP_WORKER: &str = "catch-up";
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A disk that cannot be opened is tried again after this fraction of the time for which that has lasted.
+/// Its set may lack a quorum until it returns.
+const FAILURE_AGE_DIVISOR: u32 = 32;
 
 impl ClosedDisk {
     const OPENING: Self = Self { state: DiskState::Opening, reason: None, is_retired: false };
@@ -213,13 +216,18 @@ impl<O: OpenMember> DiskSlot<O> {
             let root_id = io.read_root_id().await;
             let replacement = io.wait_for_replacement(root_id, &self.cluster.environment).shared();
             let opening = async {
+                let mut closed_at = Instant::now();
                 while !io.is_replaced(root_id).await {
                     let replacement = replacement.clone();
-                    match self.get_role() {
-                        Some(role) => {
-                            self.run_opening(role, &worker, &create_opening, replacement).await
-                        }
-                        None => self.run_as_spare(run_spare(), replacement).await,
+                    let Some(role) = self.get_role() else {
+                        self.run_as_spare(run_spare(), replacement).await;
+                        continue;
+                    };
+                    if self.run_opening(role, &worker, &create_opening, replacement).await {
+                        closed_at = Instant::now();
+                    } else {
+                        let delay = closed_at.elapsed() / FAILURE_AGE_DIVISOR;
+                        sleep(delay.clamp(2 * MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
                     }
                 }
                 // Closing waits only for the registers, but any job that hangs blocks the replacement.
@@ -275,13 +283,14 @@ impl<O: OpenMember> DiskSlot<O> {
     }
 
     /// Opens the disk, serves it until it fails, loses `role` or `replacement` is ready, and closes it.
+    /// Returns false if it cannot be opened.
     async fn run_opening(
         &self,
         role: Role,
         worker: &Worker,
         create_opening: impl Fn(Disk, SetClient, Role) -> O,
         replacement: impl Future<Output = ()>,
-    ) {
+    ) -> bool {
         let mut transition = self.transition.lock().await;
         let opened = worker.track_step(self.open_disk(role)).await;
         // Status reports why a disk is closed.
@@ -290,9 +299,7 @@ impl<O: OpenMember> DiskSlot<O> {
         let opened = opened.map(|(disk, set)| Arc::new(create_opening(disk, set, role)));
         self.publish_contents(opened.clone());
         drop(transition);
-        let Ok(opening) = opened else {
-            return sleep(MAX_RETRY_DELAY).await;
-        };
+        let Ok(opening) = opened else { return false };
         let generation = opening.get_replica().set.generation;
         let mut retirements = self.cluster.subscribe_to_retirements();
         let retirement = retirements.wait_for(|known| known.get_generation(role.set) != generation);
@@ -305,6 +312,7 @@ impl<O: OpenMember> DiskSlot<O> {
         }));
         let _transition = self.transition.lock().await;
         worker.track_step(opening.get_replica().disk.close()).await;
+        true
     }
 
     fn publish_contents(&self, contents: Result<Arc<O>, ClosedDisk>) {

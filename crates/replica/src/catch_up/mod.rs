@@ -28,8 +28,9 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ExchangeStarts, PeerSummary, QUORUMS};
 use barrow_set_client::CallError;
-use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, WRITE_QUORUM, mark_rare_branch};
-use futures::StreamExt;
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, WRITE_QUORUM, mark_rare_branch};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::replica::Replica;
@@ -186,8 +187,8 @@ impl Replica {
     }
 
     /// Stores `starts` on the peers, merges them, and returns those that were merged completely.
-    /// They are merged one after another, so that a blank disk transfers each register once.
-    /// With enough peers, it confirms the start.
+    /// One peer is merged alone, so that a blank disk transfers each register once. The others add only
+    /// recent changes, and share their fsyncs. With enough peers, it confirms the start.
     async fn merge_peers(
         &self,
         peers: Peers,
@@ -202,13 +203,17 @@ impl Replica {
             summaries.iter().filter(|(_, it)| has_stored(it)).map(|&(peer, _)| peer).collect();
         let (mut merged, mut is_full) = (MemberSet::EMPTY, false);
         let mut deadline = OptionalDeadline::default();
-        for (peer, summary) in summaries {
-            let merge = self.merge_peer(peer, summary);
-            match deadline.run_step(merged.len() < peers.required_count, merge).await {
-                Some(Ok(())) => merged.insert(peer),
-                Some(Err(CallError::Disk(DiskError::Full))) => is_full = true,
-                Some(Err(error)) => tracing::debug!(peer, %error, "merging a peer failed"),
-                None => break,
+        let merge_peer = |(peer, summary)| self.merge_peer(peer, summary).map(move |it| (peer, it));
+        let (mut waiting, mut running) = (summaries.into_iter(), FuturesUnordered::new());
+        loop {
+            let start_count = if merged.is_empty() { 1 } else { SET_SIZE };
+            running.extend(waiting.by_ref().take(start_count).map(merge_peer));
+            let step = deadline.run_step(merged.len() < peers.required_count, running.next());
+            let Some(Some((peer, result))) = step.await else { break };
+            match result {
+                Ok(()) => merged.insert(peer),
+                Err(CallError::Disk(DiskError::Full)) => is_full = true,
+                Err(error) => tracing::debug!(peer, %error, "merging a peer failed"),
             }
         }
         if (merged & storing).len() >= WRITE_PEER_COUNT {
