@@ -48,7 +48,7 @@ impl StreamHandler<WriteHint> for Replica {
         let (upload, length) = (call.upload, PartLayout::new(call.part.size).get_shard_length());
         self.hint_offers.lock().start_hint(upload, length, call.is_upload_open);
         let result = self.receive_hint(call, length, &mut stream).await;
-        self.hint_offers.lock().finish_hint(length);
+        self.hint_offers.lock().finish_hint(length, result.is_ok());
         let outcome: DiskOutcome<()> = (self.disk.get_report(), result);
         // If the reply is lost, the gateway sends the hint again.
         _ = stream.sender.send_frame(encode_value(&outcome), &[]).await;

@@ -221,9 +221,11 @@ impl HintOffers {
         }
     }
 
-    pub fn finish_hint(&mut self, length: u64) {
+    pub fn finish_hint(&mut self, length: u64, is_stored: bool) {
         self.receiving_bytes -= length;
-        self.record_progress();
+        if is_stored {
+            self.record_progress();
+        }
     }
 
     pub fn get_receiving_bytes(&self) -> u64 {
