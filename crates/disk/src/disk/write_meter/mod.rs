@@ -179,9 +179,12 @@ impl WriteMeter {
             self.last_rate_limit = self.compute_rate_limit().or(self.last_rate_limit);
         }
         let index = self.find_index(id);
-        let Shard { remaining_bytes: size, is_expedited, longest_wait, .. } =
+        let Shard { remaining_bytes: size, announced_at, is_expedited, longest_wait, .. } =
             self.shards.remove(index);
         if is_durable {
+            if self.samples.is_outdated(size, now - announced_at, now) {
+                (self.samples, self.busy_time) = (RateWindow::default(), now - announced_at);
+            }
             self.record_sample(size, now);
         }
         if is_durable && !is_expedited {

@@ -14,6 +14,8 @@ const MERGE_TIME: Duration = Duration::from_millis(250);
 /// The window has the intervals that began within this time, and at least [`MIN_INTERVAL_COUNT`].
 const WINDOW_LENGTH: Duration = Duration::from_secs(4);
 const MIN_INTERVAL_COUNT: usize = 2;
+/// The rate of a disk that has not changed varies by less than this factor.
+const MIN_SPEEDUP: f64 = 4.0;
 
 /// Some commits, and the time that the disk has worked for them.
 struct Interval {
@@ -50,6 +52,13 @@ impl RateWindow {
         }
         let started_at = now - busy_time;
         self.intervals.push_back(Interval { started_at, first_commit_at: now, bytes, busy_time });
+    }
+
+    /// Returns whether the rate cannot explain that a shard of `size` bytes took only `latency` from its
+    /// announcement to its commit. A disk that has recovered shows that with its first shard.
+    pub fn is_outdated(&self, size: u64, latency: Duration, now: Instant) -> bool {
+        let compute_max_bytes = |rate| MIN_SPEEDUP * rate * latency.as_secs_f64();
+        self.compute_rate(now).is_some_and(|rate| compute_max_bytes(rate) < size as f64)
     }
 
     /// Returns the bytes per second, or `None` before the first commit.

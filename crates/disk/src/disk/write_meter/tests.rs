@@ -103,6 +103,26 @@ fn rate_falls_while_nothing_finishes() {
 }
 
 #[test]
+fn rate_recovers_with_the_first_quick_shard() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(1);
+    fixture.commit_bursts(3, 1, 8000);
+    fixture.commit_bursts(1, 1, 100);
+    fixture.assert_estimate(0.1, 10.0);
+}
+
+#[test]
+fn slow_shards_that_commit_shortly_after_each_other_show_no_recovery() {
+    let mut fixture = Fixture::new();
+    fixture.queue_shards(2);
+    for _ in 0..3 {
+        fixture.commit_bursts(1, 1, 15_700);
+        fixture.commit_bursts(1, 1, 300);
+        assert!(fixture.meter.compute_estimate(fixture.now).bytes_per_second < 200_000);
+    }
+}
+
+#[test]
 fn rate_recovers_within_a_second_of_a_long_stall() {
     let mut fixture = Fixture::new();
     fixture.queue_shards(20);
