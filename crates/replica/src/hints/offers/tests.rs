@@ -125,3 +125,18 @@ async fn hint_is_not_expected_from_a_silent_gateway_or_one_that_sends_nothing() 
     offers.start_hint(create_upload(2), HINT_BYTES, true);
     assert!(offers.expects_hint(upload, Some(1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_stored_hint_prolongs_the_wait_for_an_upload() {
+    for is_stored in [false, true] {
+        let mut offers = HintOffers::default();
+        for _ in 0..PROGRESS_TIMEOUT.as_secs() {
+            send_offer(&mut offers, create_offer(0, &[(1, 1)]), create_load(0, false));
+            assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
+            offers.start_hint(create_upload(2), HINT_BYTES, true);
+            advance(SECOND).await;
+            offers.finish_hint(HINT_BYTES, is_stored);
+        }
+        assert_eq!(await_upload(&mut offers, 1, Duration::MAX).is_some(), is_stored);
+    }
+}
