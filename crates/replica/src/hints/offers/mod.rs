@@ -15,6 +15,9 @@ use tokio::time::Instant;
 /// Hints may fill the disk's write queue up to this delay, whatever their share. A shorter queue
 /// means that clients leave capacity unused.
 const SPARE_CAPACITY_DELAY: Duration = Duration::from_secs(1);
+/// The same for awaited hints. The disk may get no other shards meanwhile, and a hard disk needs a
+/// queue of more than one commit group to write at its full rate.
+const AWAITED_QUEUE_DELAY: Duration = Duration::from_secs(4);
 /// Bounds the streams of small hints, and the queue that results from an overestimated rate.
 const MAX_SENDING_COUNT: u64 = 128;
 /// The shards of an awaited upload may be rebuilt once the disk has waited this long without getting any
@@ -74,10 +77,10 @@ impl HintOffers {
         self.remove_expired_entries();
 
         // A quorum may need all that a slow disk can write.
-        let limit_bytes =
-            self.compute_limit(load.writes, if load.is_slow { 0 } else { share_percent });
-        // The write delay omits awaited hints, so this gives them half of the queue.
-        let awaited_limit_bytes = self.compute_limit(load.writes, 100);
+        let share_percent = if load.is_slow { 0 } else { share_percent };
+        let limit_bytes = self.compute_limit(load.writes, SPARE_CAPACITY_DELAY, share_percent);
+        // The write delay omits awaited hints, so this gives them at least half of the queue.
+        let awaited_limit_bytes = self.compute_limit(load.writes, AWAITED_QUEUE_DELAY, 100);
         let queue = self.sort_uploads();
         let sending_count = self.offers.values().map(|offer| offer.sending.count).sum();
         let mut free_count = MAX_SENDING_COUNT.saturating_sub(sending_count);
@@ -128,16 +131,16 @@ impl HintOffers {
         queue
     }
 
-    /// Returns how many more bytes of hints may start. The disk writes its queue in order, so a share
-    /// of the queue is that share of its rate.
-    fn compute_limit(&self, writes: WriteEstimate, share_percent: u8) -> u64 {
+    /// Returns how many more bytes of hints may start: enough for a queue of `min_delay`, or for their share.
+    /// The disk writes its queue in order, so a share of the queue is that share of its rate.
+    fn compute_limit(&self, writes: WriteEstimate, min_delay: Duration, share_percent: u8) -> u64 {
         let to_bytes =
             |time: Duration| (time.as_secs_f64() * writes.bytes_per_second as f64) as u64;
         let queued_bytes = to_bytes(writes.delay);
         // The write delay omits shards whose bytes arrive slowly, so hints are counted separately.
         let hint_bytes = self.count_started_bytes();
         let spare_bytes =
-            to_bytes(SPARE_CAPACITY_DELAY).saturating_sub(queued_bytes.max(hint_bytes));
+            to_bytes(min_delay).saturating_sub(queued_bytes.max(hint_bytes));
         let share_bytes = queued_bytes * u64::from(share_percent) / 100;
         spare_bytes.max(share_bytes.saturating_sub(hint_bytes))
     }
