@@ -141,7 +141,8 @@ impl<'a> HolderSearch<'a> {
             let timeout = required_time.max(remaining_time.saturating_sub(self.optional_hint_wait));
             let health = set.get_health();
             optional = optional - health.slow - health.failed;
-            (optional, _) = set.expedite_hints(self.upload, optional, timeout).await;
+            let limit = required_time.max(remaining_time);
+            optional = set.expedite_hints_within(self.upload, optional, timeout, limit).await;
             if (required | optional).is_empty() {
                 break;
             }

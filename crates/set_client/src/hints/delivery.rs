@@ -55,6 +55,30 @@ impl SetClient {
         members: MemberSet,
         timeout: Duration,
     ) -> (MemberSet, Duration) {
+        let replies = self.request_hint_backlogs(upload, members, timeout).await;
+        let (members, backlogs): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
+        (members.into_iter().collect(), backlogs.into_iter().max().unwrap_or_default())
+    }
+
+    /// Like [`Self::expedite_hints`], whose `timeout` applies only when a wait begins. This also omits the
+    /// members that need longer than `limit` by now, because they have become slow.
+    pub async fn expedite_hints_within(
+        &self,
+        upload: UploadRef,
+        members: MemberSet,
+        timeout: Duration,
+        limit: Duration,
+    ) -> MemberSet {
+        let replies = self.request_hint_backlogs(upload, members, timeout).await.into_iter();
+        replies.filter(|&(_, backlog)| backlog <= limit).map(|(member, _)| member).collect()
+    }
+
+    async fn request_hint_backlogs(
+        &self,
+        upload: UploadRef,
+        members: MemberSet,
+        timeout: Duration,
+    ) -> Vec<(MemberIndex, Duration)> {
         if !self.has_feature(Feature::HINTS) {
             return Default::default();
         }
@@ -69,9 +93,7 @@ impl SetClient {
             };
             Some((member, backlog?))
         };
-        let replies = join_all(members.iter().map(ask_member)).await.into_iter().flatten();
-        let (members, backlogs): (Vec<_>, Vec<_>) = replies.unzip();
-        (members.into_iter().collect(), backlogs.into_iter().max().unwrap_or_default())
+        join_all(members.iter().map(ask_member)).await.into_iter().flatten().collect()
     }
 
     fn get_recipient(&self, member: MemberIndex) -> Recipient {
