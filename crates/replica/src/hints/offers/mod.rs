@@ -139,8 +139,7 @@ impl HintOffers {
         let queued_bytes = to_bytes(writes.delay);
         // The write delay omits shards whose bytes arrive slowly, so hints are counted separately.
         let hint_bytes = self.count_started_bytes();
-        let spare_bytes =
-            to_bytes(min_delay).saturating_sub(queued_bytes.max(hint_bytes));
+        let spare_bytes = to_bytes(min_delay).saturating_sub(queued_bytes.max(hint_bytes));
         let share_bytes = queued_bytes * u64::from(share_percent) / 100;
         spare_bytes.max(share_bytes.saturating_sub(hint_bytes))
     }

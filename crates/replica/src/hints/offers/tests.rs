@@ -60,6 +60,7 @@ async fn hints_get_spare_capacity_or_their_share_and_more_while_awaited() {
         assert_eq!(get_granted_bytes(&mut offers, delay_ms, is_slow), expected);
     }
     assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
+    assert_eq!(get_granted_bytes(&mut offers, 0, false), 4000);
     assert_eq!(get_granted_bytes(&mut offers, 4000, true), 4000);
     assert_eq!(get_granted_bytes(&mut offers, 60_000, true), MAX_SENDING_COUNT * HINT_BYTES);
     advance(STALL_THRESHOLD).await;
