@@ -354,7 +354,6 @@ impl Fanout {
             load: self.set.get_load().mark_lagging_members(),
             refusing: self.set.get_refusing_members(),
             ready: step(self),
-            retained: self.find_retained_shards(),
             is_budget_scarce: self.lacks_budget
                 || self.set.resources.hints.should_drop_spare_streams(),
         });

@@ -24,9 +24,6 @@ const REVIEWS_PER_FULL_POLL: u128 = 12;
 const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
 /// The same while fewer than 9 of its disks respond.
 pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(20);
-/// After the quorum, the stream to a lagging disk is replaced by a hint if it takes this much longer.
-/// That exceeds the lag that any upload tolerates.
-const HANDOFF_TIMEOUT: Duration = Duration::from_secs(5);
 /// A stream that the quorum can spare ends after this long even if its shard must then be rebuilt.
 const SPARE_STREAM_TIMEOUT: Duration = Duration::from_mins(1);
 /// How many streams may follow the first one to a member.
@@ -40,8 +37,6 @@ pub struct Review {
     pub refusing: MemberSet,
     /// The members that have reached the step for which the attempt waits.
     pub ready: MemberSet,
-    /// The members whose whole shard is in memory.
-    pub retained: MemberSet,
     pub is_budget_scarce: bool,
 }
 
@@ -242,10 +237,6 @@ impl StreamStates {
         self.standby = self.standby - (required - health.failed);
         if review.is_budget_scarce || self.time_without_progress >= SPARE_STREAM_TIMEOUT {
             self.drop_streams(usable - required);
-        } else if self.committed.len() >= WRITE_QUORUM
-            && self.time_without_progress >= HANDOFF_TIMEOUT
-        {
-            self.drop_streams((usable - required) & review.retained);
         }
 
         let has_quorum = (usable - health.failed).len() >= WRITE_QUORUM;

@@ -95,19 +95,18 @@ fn stream_to_a_hanging_disk_stays_until_the_budget_is_scarce() {
 }
 
 #[test]
-fn stream_to_a_hanging_disk_ends_soon_after_the_quorum_only_if_it_leaves_a_hint() {
+fn stream_to_a_hanging_disk_outlasts_the_quorum_until_its_timeout() {
     let mut states = create_states();
-    let review = Review { retained: MemberSet::from_iter([0]), ..create_review(0..2) };
     commit_shards(&mut states, 2..12, &StartVector::default());
     let mut drops = Vec::new();
     for count in 0..1000 {
-        states.review_streams(review).unwrap();
+        states.review_streams(create_review(0..2)).unwrap();
         drops.extend(states.take_dropped().iter().map(|member| (member, REVIEW_INTERVAL * count)));
         if states.unfinished.is_empty() {
             break;
         }
     }
-    assert_eq!(drops, [(0, HANDOFF_TIMEOUT), (1, SPARE_STREAM_TIMEOUT)]);
+    assert_eq!(drops, [(0, SPARE_STREAM_TIMEOUT), (1, SPARE_STREAM_TIMEOUT)]);
 }
 
 #[test]
