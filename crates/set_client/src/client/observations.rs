@@ -288,6 +288,14 @@ impl SetClient {
         compute_median(backlogs).unwrap_or_default()
     }
 
+    /// Returns how long `member` needs for its queue and `added_bytes`. Unlike its write delay, that
+    /// includes the awaited hints that have arrived.
+    pub(crate) fn predict_queue_time(&self, member: MemberIndex, added_bytes: u64) -> Duration {
+        let Observation { writes, load, .. } = self.lock_observations().members[member];
+        let idle = WriteEstimate { delay: Duration::ZERO, ..writes };
+        writes.delay.max(idle.predict_delay(load.backlog_bytes)) + idle.predict_delay(added_bytes)
+    }
+
     /// Returns whether any member has recently reported that it serves clients.
     pub(crate) fn has_active_clients(&self) -> bool {
         let (observations, now) = (self.lock_observations(), Instant::now());

@@ -21,7 +21,7 @@ use crate::error::CallError;
 const MAX_HINT_AGE: Duration = Duration::from_mins(30);
 /// A slow disk that takes no hints may stay so for days, and every gateway has some for it.
 const SLOW_DISK_OFFER_INTERVAL: Duration = Duration::from_secs(1);
-/// A delivery may take this long, and twice the write delay of its disk.
+/// A delivery may take this long, and twice the queue time of its disk.
 const DELIVERY_TOLERANCE: Duration = Duration::from_secs(3);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -183,16 +183,16 @@ impl SetClient {
         }
     }
 
-    /// Returns once a delivery of `length` bytes has taken much longer than the write delay of `member`
+    /// Returns once a delivery of `length` bytes has taken much longer than the queue of `member`
     /// explains. The network between the two nodes is then the limit, and other nodes can rebuild faster.
     async fn wait_for_delivery_timeout(&self, member: MemberIndex, length: u64) {
         let (mut elapsed, mut longest_delay) = (Duration::ZERO, Duration::ZERO);
         while elapsed.saturating_sub(DELIVERY_TOLERANCE) / 2 <= longest_delay {
-            let load = self.get_load();
-            longest_delay = longest_delay.max(load.estimates[member].predict_delay(length));
+            let health = self.get_health();
+            longest_delay = longest_delay.max(self.predict_queue_time(member, length));
             sleep(HINT_OFFER_INTERVAL).await;
             // A failed member cannot take a rebuilt shard either.
-            if !load.health.failed.contains(member) {
+            if !health.failed.contains(member) {
                 elapsed += HINT_OFFER_INTERVAL;
             }
         }
