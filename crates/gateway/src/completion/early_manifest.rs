@@ -12,7 +12,7 @@ use barrow_types::{Manifest, MemberSet, mark_rare_branch};
 use tokio::time::sleep;
 
 use super::Completion;
-use super::holders::MIN_OPTIONAL_HINT_WAIT;
+use super::holders::MAX_QUEUE_DELAY;
 use crate::manifests::StoredManifest;
 
 /// With up to this many parts, the second inventory costs less than any commit.
@@ -79,7 +79,7 @@ impl EarlyManifest {
             mark_rare_branch!("Complete drops its early manifest");
             return None;
         }
-        let mut stored = self.stored.with_queue_delay(MIN_OPTIONAL_HINT_WAIT);
+        let mut stored = self.stored.with_queue_delay(MAX_QUEUE_DELAY);
         stored.wait_for_quorum().await.ok().map(|()| stored)
     }
 }

@@ -29,11 +29,13 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 /// Complete also waits for the hints of a member that its quorum does not need, if the member predicts
-/// that they take at most this long. Repair makes the others holders later. See journal/deferred-shards.md.
-pub(super) const MIN_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(6);
+/// that they take at most this long. Repair makes the others holders later. See journal/awaited-hints.md.
+const MIN_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(10);
 /// The wait for a long upload is this share of its duration, up to [`MAX_OPTIONAL_HINT_WAIT`].
 const OPTIONAL_HINT_WAIT_SHARE: f64 = 0.02;
 const MAX_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(20);
+/// The longest wait for a healthy member whose manifest is behind its queue.
+pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(6);
 
 pub struct HolderSearch<'a> {
     key: &'a LocatedKey,
@@ -246,7 +248,7 @@ impl<'a> HolderSearch<'a> {
         }
 
         let mut stored = StoredManifest::send_manifest(self.key, manifest, candidates)
-            .with_queue_delay(MIN_OPTIONAL_HINT_WAIT);
+            .with_queue_delay(MAX_QUEUE_DELAY);
         match stored.wait_for_quorum().await {
             Ok(()) => Ok(Some(stored)),
             Err(error) => Err(RoundFailure::Members(candidates - stored.get_members(), error)),
