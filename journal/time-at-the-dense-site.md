@@ -293,3 +293,8 @@ Its parts of 4 MiB also test the accounting above, which predicts 96%.
 
 The prediction had overlooked that a node returns with empty disks in this experiment. Its 12 sets refill at about 0.3 MB/s of a disk's 5, and had 87.3%. The other 36 sets had **95.4%**, beside their readers and lasting faults.
 The p99 time per GB was 1.81 times the median, against 1.46 to 1.64 with 0.2.0. Complete took 3.4 s at the median instead of 1.8, because it now waits for the hints of late shards. 1% of the masters had 9 holders.
+
+## Restarts and the recovery under load, a third time
+
+The question: repair now [sizes its rebuilds by their duration](moves.md), and `can-stop` waits for the hints that would permit a stop. Both were measured on a few sets. Does the saturated site now work off its backlog, and
+do its nodes restart sooner?
