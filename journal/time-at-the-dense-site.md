@@ -298,3 +298,31 @@ The p99 time per GB was 1.81 times the median, against 1.46 to 1.64 with 0.2.0. 
 
 The question: repair now [sizes its rebuilds by their duration](moves.md), and `can-stop` waits for the hints that would permit a stop. Both were measured on a few sets. Does the saturated site now work off its backlog, and
 do its nodes restart sooner?
+
+The build is 9ff5f4fa, and the faults of `dense-operations` came 8 s later than before.
+
+| `dense-restart` | Before | Now |
+|---|---|---|
+| `can-stop` | 5, 53, 160 s | 32, 32, 9, 15, 14, 31 s |
+| Nodes that restarted under the full load | 2 | 5, so a round of 36 takes about 35 minutes |
+| Goodput | 85.5% | 84.8% |
+| Masters with 11 or 12 holders | 99.1% | 98.9% |
+| p99 time per GB over the median | 1.32 | 1.31 |
+
+No master of 6,136 failed. Footers and readers leave 91.5% of the roofline at this size of parts, and the stalls take another 1.3%.
+
+| `dense-operations` | Before | Now |
+|---|---|---|
+| Failed masters, all in the power loss | 805 | 709 |
+| Masters with 12, 11, 10 and 9 holders | 32, 51, 14, 3% | 32, 55, 10, 2% |
+| Status says that repair cannot finish | For 37 s | In none of its samples |
+| Goodput from second 300 to 350, without a fault | 68 to 72% | 68 to 72% |
+| Holders to restore in that time | 2,811 to 3,053 | 2,181 to 2,208 |
+| All objects have 12 holders | Second 420 | Second 406 |
+
+**The 70% are no loss that we can remove.** At this size of parts, a footer adds an eighth to each shard, so ingest takes 79% of the disks' time. In those seconds the site rebuilt 160 shards and delivered 270 hints each second. At
+9 transfers for a rebuild, that is 15% of the 11,300 shards that the disks can transfer, and readers take about 3%. So the disks are about 97% busy, and repair has the share that its weight gives it.
+The rack's cut and the power loss leave 1.3 GB to rebuild, which would take over 4 minutes at that share even if all disks lacked equally much. The count of holders stays flat at first because open uploads that lack a holder keep being published.
+Our mistake was to expect recovery within the minute of load that the experiment has left.
+
+Status gives the time of the disk that needs longest, and estimated 17 to 20 minutes. No run has kept the load long enough to check that.
