@@ -29,7 +29,7 @@ group of 256 MiB, which takes 2.7 s. A healthy disk gets a few hints whenever it
 |---|---|
 | No write starts during an fsync of the registers, and the pacer then knows that the cache is empty. Together with: the manifest of any upload is sent while its epoch begins | `healthy`: median Complete from 2.0, 2.1 and 2.0 s to 2.5, 1.6 and 1.4 s. `small-parts`: from 1.2 to 0.9 s. The same throughput. The two were not measured apart |
 | A write starts when 8 MiB are left in the cache instead of 16 | Median Complete 1.0 and 1.1 s. The disks wrote for 91.1 and 91.3% of their time, against 89.0 to 91.0% |
-| **12 MiB** | With 8, ext4 wrote for 83.5% of its time at a quarter of full speed, against 85.4% with 12 and 85.5% with 16. It seeks between shards, and a short cache leaves it fewer to sort |
+| **12 MiB** | With 8, ext4 wrote for 83.5% of its time at a quarter of full speed, against 85.4% with 12 and 85.5% with 16. It made 2.8, 2.4 and 2.2 seeks for a shard |
 | A Complete whose last hints are written ends their group. Together with: no write at all during the fsync | Slowest Complete of `healthy` and `aged` 1.6 and 2.6 s, against 1.5 to 7.6 s in 11 runs. The slowest Create took 0.6 s |
 | The fsync waits for a running write, and consecutive batches share one visit | `aged` at a quarter of full speed: 84.6% against 82.8%, in one run each |
 | Repair weighs 10 instead of 9 | Refill at saturation had been 23.3 to 24.2 MB/s against a target of 24, while ingest had 5 points to spare |
