@@ -296,7 +296,7 @@ The p99 time per GB was 1.81 times the median, against 1.46 to 1.64 with 0.2.0. 
 
 ## Restarts and the recovery under load, a third time
 
-The question: repair now [sizes its rebuilds by their duration](moves.md), and `can-stop` waits for the hints that would permit a stop. Both were measured on a few sets. Does the saturated site now work off its backlog, and
+The question: repair now [sizes its rebuilds by their duration](repair-at-saturation.md), and `can-stop` waits for the hints that would permit a stop. Both were measured on a few sets. Does the saturated site now work off its backlog, and
 do its nodes restart sooner?
 
 The build is 9ff5f4fa, and the faults of `dense-operations` came 8 s later than before.
