@@ -81,19 +81,25 @@ impl SetClient {
     ) -> Result<T, StoreError> {
         let starts = fence.clone().unwrap_or_default();
         self.check_space(id, |record| change(record, &starts)).await?;
-        let mut results = Vec::new();
-        let mut change_payload = |payload: &Payload, starts: &StartVector| {
-            let change = |record: &mut R| change(record, starts);
-            let (payload, result) = match apply_change(id, payload, change) {
-                Ok((payload, outcome)) => (payload, Ok(outcome)),
-                Err(error) => (None, Err(error)),
-            };
-            results.push(result);
-            (payload, results.len() - 1)
-        };
         let mut retry = Retry::new(&self.environment, "changing a register", OPERATION_TIMEOUT);
         let lock = self.acquire_lock(id, &mut retry).await?;
         let previous = lock.take_committed_round(fence.is_some());
+        // A continued round starts from this node's last commit, which may be older than what the caller
+        // has read. It is then rejected, so its result counts as a violation only once it is committed.
+        let speculative_run = previous.as_ref().map(|_| 0);
+        let mut results = Vec::new();
+        let mut change_payload = |payload: &Payload, starts: &StartVector| {
+            let change = |record: &mut R| change(record, starts);
+            let (payload, result) = match apply_change(payload, change) {
+                Ok((payload, outcome)) => (payload, Ok(outcome)),
+                Err(error) => (None, Err(error)),
+            };
+            if speculative_run != Some(results.len()) {
+                report_violation(id, &result);
+            }
+            results.push(result);
+            (payload, results.len() - 1)
+        };
         let result =
             self.run_proposer(id, WRITE_QUORUM, previous, fence, retry, &mut change_payload).await;
         let commit = match result {
@@ -103,6 +109,9 @@ impl SetClient {
             result => result?,
         };
         lock.save_committed_round(commit.proposal);
+        if speculative_run == Some(commit.outcome) {
+            report_violation(id, &results[commit.outcome]);
+        }
         results.swap_remove(commit.outcome)
     }
 
@@ -237,7 +246,6 @@ type PayloadChange<'a> =
 
 /// Returns the new payload, or `None` if `change` leaves the record as it is.
 fn apply_change<R: RegisterRecord, T>(
-    id: RegisterId,
     payload: &Payload,
     change: impl FnOnce(&mut R) -> Result<T, StoreError>,
 ) -> Result<(Option<Payload>, T), StoreError> {
@@ -248,15 +256,22 @@ fn apply_change<R: RegisterRecord, T>(
         return Ok((None, outcome));
     }
     if let Err(invariant) = record.check_transition(&current) {
-        // Tests and the simulation panic. In production, each retry would abort another node.
-        debug_assert!(false, "violated invariant: {invariant}\nfrom {current:?}\nto {record:?}");
-        let format = R::FORMAT_NAME;
-        tracing::error!(register = ?id, format, invariant, "refused to violate an invariant");
-        metrics::counter!("barrow_invariant_violations_total").increment(1);
+        if cfg!(debug_assertions) {
+            tracing::warn!(invariant, ?current, ?record, "a change would violate an invariant");
+        }
         return Err(StoreError::InvariantViolated {
-            format: format.into(),
+            format: R::FORMAT_NAME.into(),
             invariant: invariant.into(),
         });
     }
     Ok((Some(encode_record(&record)), outcome))
+}
+
+/// Has no effect unless `result` is the refusal to violate an invariant.
+fn report_violation<T>(id: RegisterId, result: &Result<T, StoreError>) {
+    let Err(StoreError::InvariantViolated { format, invariant }) = result else { return };
+    // Tests and the simulation panic. In production, each retry would abort another node.
+    debug_assert!(false, "violated invariant: {invariant}");
+    tracing::error!(register = ?id, format, invariant, "refused to violate an invariant");
+    metrics::counter!("barrow_invariant_violations_total").increment(1);
 }
