@@ -23,6 +23,9 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `cluster_keeps_every_promise_under_faults` | The check was wrong. A Complete, a second body of its part and DeleteBucket overlapped. That body committed, Complete got `InvalidPart`, and the body then got `NoSuchBucket`, which the check took for proof that it had no effect | The check treats that answer like `NoSuchUpload`, for which it had this rule. The recorded history then passes |
 | `rotation_fails_no_request_and_ends_the_old_secret` | It failed once like `renewal_fails_no_request_...` above, and 184 further runs passed. If 2 manifests are late for over 1 s and a restart voids 2 other receipts meanwhile, the publication found 8 holders and gave up. A scheduled simulation of that gave the same message under 9 of 9 schedules. The failed runs left no trace that proves it was their cause | Product: the PutObject sends its manifest again and waits for 9 new receipts. It also does so if the reply of a restarted disk voids so many earlier ones that fewer than 8 remain. The test is unchanged |
 | `test_each_bad_disk_is_listed_with_its_path_cause_and_next_step` | A defect. Polling status for 30 s showed a stalled disk alternate between `stalled` and `failing` every 5 s, in 3 of 3 clusters. Any job that ended restarted the age of a stall, and reads of cached registers end without I/O. Gateways use the same age to avoid a disk | Product: a job ends a stall only if a file operation has finished during it. The same 3 runs then stay `stalled`. The test is unchanged. Lookups that the kernel answers from memory still count, so by reading a real device that hangs may be reported only by its probes, after 7 to 11 s, as `failing`. Not counting them would make two stragglers on an idle disk a stall |
+| `bucket_survives_the_reset_of_its_home_and_can_be_deleted` | A node found its reserved port in use. The harness had probed the port by listening on it. A process that another test spawns at that moment inherits the socket until its `exec`. This is by elimination: it cannot happen with one process for each test, where we never saw it | Harness: the probe binds without listening, which does not keep a node from binding |
+| `downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home` | It failed in 5 of 24 runs after the fix of the stall's age above, and in 0 of 36 before. Five of its six GETs have read credit, and the sixth sometimes gets it when they time out at 25 s. A disk that has been stalled for 10 s refuses new reads, so that GET now ends at 25.5 s with "7 usable disks". Before, the defect let the disks accept it, and it timed out at 40 s in 14 of 36 runs | **The test is changed**, since it required the defect. At most one GET may have exactly that refusal, and the others must still time out. New: all must end within 50 s, the timeout of a shard read, for which the original defect waited |
+| `seed_repeats_exactly` | Its [seed 1016](simulation-0.5.0.md#failing-seeds) failed | See there |
 | All 7 tests with relays, and 6 others | **Not confirmed.** They failed in one run with 32 tests at a time at a load average of 550, whose output was lost. Each has since passed at least 4 times at load averages of 100 to 700. One thread relays all traffic of such a cluster | None |
 
 ## Checks that were restored

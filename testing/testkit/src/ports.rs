@@ -3,12 +3,14 @@
 //! A probe alone is not enough, because the ports of a killed node look free until it restarts. So
 //! each block of ports has an abstract Unix socket, which stays bound for the life of the cluster.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::io;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 
 use anyhow::{Context, Result, ensure};
+use tokio::net::TcpSocket;
 
 /// Below the ephemeral ports, so that no outgoing connection takes one. Linux starts those at 32768,
 /// but many hosts lower that limit.
@@ -27,7 +29,7 @@ pub(crate) fn reserve_ports(port_count: usize) -> Result<PortReservation> {
         let address = SocketAddr::from_abstract_name(format!("barrow-ports-{port}")).ok()?;
         UnixListener::bind_addr(&address).ok()
     };
-    let is_free = |port: usize| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok();
+    let is_free = |port: usize| probe_port(port as u16).is_ok();
     let try_random_range = |_| {
         let start = fastrand::usize(PORTS.start..=PORTS.end - port_count) / BLOCK_SIZE * BLOCK_SIZE;
         let mut ports = start..start + port_count;
@@ -37,4 +39,12 @@ pub(crate) fn reserve_ports(port_count: usize) -> Result<PortReservation> {
     (0..MAX_ATTEMPTS)
         .find_map(try_random_range)
         .with_context(|| format!("no {port_count} consecutive ports are free in {PORTS:?}"))
+}
+
+/// Fails if another socket listens on `port`. The probe itself must not listen: a process that another
+/// test spawns meanwhile inherits the socket until its `exec`, and would keep a node from binding.
+fn probe_port(port: u16) -> io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
 }

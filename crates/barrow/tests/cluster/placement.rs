@@ -454,7 +454,8 @@ async fn download_from_stalled_set(
     let downloads = join_all((0..download_count).map(|_| client.get_object(BUCKET, &master_key)));
     tokio::select! {
         result = read_healthy_set => result,
-        results = downloads => {
+        results = tokio::time::timeout(Duration::from_secs(50), downloads) => {
+            let results = results.map_err(|_| anyhow::anyhow!("a GET waits for a stalled disk's reply"))?;
             let errors = Vec::from_iter(results.into_iter().map(Result::unwrap_err));
             assert!(errors.iter().all(|it| it.get_status().is_some_and(|it| it == 503)), "{errors:?}");
             Ok(errors.iter().map(ToString::to_string).collect())
@@ -465,7 +466,11 @@ async fn download_from_stalled_set(
 #[tokio::test]
 async fn downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home() -> Result<()> {
     let errors = download_from_stalled_set(0, 6).await?;
-    assert!(errors.iter().all(|error| error.contains("timeout")), "{errors:?}");
+    // The set has read credit for 5 downloads. The last may get it when those time out, and the disks
+    // then refuse it, because they have been stalled for over 10 s.
+    let other_errors = Vec::from_iter(errors.iter().filter(|error| !error.contains("timeout")));
+    let is_refusal = |error: &&String| error.contains("set 1 has 7 usable disks");
+    assert!(other_errors.len() <= 1 && other_errors.iter().all(is_refusal), "{errors:?}");
     Ok(())
 }
 
