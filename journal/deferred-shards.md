@@ -1,6 +1,6 @@
 # Holders under a moving fault: deferring new shards
 
-This continues [lagging-disks.md](lagging-disks.md). [The write path](../docs/design/write-path.md#awaited-hints) has the resulting rules.
+This continues [lagging-disks.md](lagging-disks.md), and [awaited-hints.md](awaited-hints.md) corrects its figures for hard disks. [The write path](../docs/design/write-path.md#awaited-hints) has the resulting rules.
 
 ## The problem
 
