@@ -67,7 +67,33 @@ Each row is one run. Its connections are from 45 s after the start, while the po
 The earlier figure of the degraded run is the sum of its reads. With 4 sets a node has only 1.6 parts a second, so its fixed calls and CPU time weigh six times as much: the probes
 of hosts, the clocks and the cluster records. More sets thus do not raise the cost of a part, but the two differ by more than 10%.
 
-## What stands in the way
+## Release builds, and what stands in the way
 
-The offers of hints and the pings of slow disks grow with gateways times slow disks, not with parts. With 35 gateways and 40 slow disks among 174 sets they are 7 calls per part, by arithmetic.
-A disk that told each gateway when to come back would remove most of them.
+| Run | Calls per part | Opens per part | New connections of a node each second |
+|---|---|---|---|
+| Healthy, 24 sets | 51 to 53 | 1.00 | 4.0, 0.84, 0.45 and 0.23 in successive periods of 45 s |
+| Degraded, 24 sets | **67** | 1.04 | 0.3 after 65 s |
+| The dense site with lasting faults, seconds 85 to 170 | **72** | 1.03 | **1.9** |
+| `scaling` with 48 nodes, seconds 50 to 100 | **94** | 1.00 | 0.8 |
+| The same with 480 nodes | **167** | **1.29** | **8.0** |
+
+Opens are shard streams over 12, so they include the streams of hints and standby members. **The new connections are the pools' first growth**, and halve every 45 s on 24 nodes. No run of a site lasted long enough to show its end.
+
+A temporary counter by call site divided the 67 calls of the degraded run:
+
+| Source | Calls per part | What fewer would cost |
+|---|---|---|
+| Three rounds of reads | 29.3 | Each round is needed for a promise. 2.3 go to failed or slow members |
+| Markers, and the set's queue | 14.0 | |
+| Pings of members whose shard is late, or that are slow or failed | 5.8 | A stall or a recovery is noticed later |
+| Pings with which disks compare their rates, and coordinators their reach | 3.6 | The same |
+| Offers of hints | 1.9 | Holders return later |
+| Backfill | 2.5 | The same |
+| Readers, who are not parts | About 4 | |
+| Coordinators, catch-up, clocks and cluster records, which depend on time | About 5 | |
+
+**A part itself needs 43 calls.** The other 24 watch faults, restore holders or belong to other work. By arithmetic, sparing the failed members and halving every ping gives 60. That would double the time in which a stalled
+disk holds up writes, for under 1% of the CPU time, since halving all calls had saved 5%. We did not do it.
+
+**On 480 nodes, 69 of the 167 calls are probes between a gateway and a queue's host.** Two of those nodes rarely have other traffic, so both probe every 400 ms while a part waits. That is 300 calls a second
+for each node, and does not grow beyond about 5 for each second that a part waits. It buys the move to another host within a second. A longer interval on large clusters would remove most, and was not built.

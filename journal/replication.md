@@ -117,8 +117,9 @@ What stands in the way:
 | Row | Target | Measured |
 |---|---|---|
 | From Complete's answer to the event, at peak | p99 under 1 s | 19 ms of 488 events, at most 78 ms; 14 ms of 127 |
-| Nodes are killed or paused, singly and all at once | Nothing lost or duplicated | No difference in 3,583 versions and 10,238 events of four runs, two with MinIO. Power loss only in the simulation |
-| Both remotes and the webhook are down for an hour | The same, and no write fails or waits | None of 3,291 writes failed. Their p99 was 153 ms, against 152 ms without rules. Every event arrived, except 565 of one key that collapsed as documented. MinIO got all 2,999 versions. **One key was still pending at Barrow** when the test gave up after 400 s: see below |
+| Nodes are killed or paused, singly and all at once | Nothing lost or duplicated | No difference in 3,583 versions and 10,238 events of four runs, two with MinIO |
+| All 12 nodes and their disks lose power, 83 times | The same | No difference in 866 versions of three runs of `power_loss.py --replication`. Each has its event, and 37 events came twice. With disks that ignore flushes, the script reports a loss |
+| Both remotes and the webhook are down for an hour | The same, and no write fails or waits | None of 3,331 writes failed. Their p99 was 140 ms, with and without rules. Both remotes had all 2,982 versions after 154 s. Every event arrived, except 565 of one key that collapsed as documented. An earlier run had left one key pending: see below |
 | The first site is destroyed under load, after a script has deleted every unlocked version | Every `COMPLETED` version is at the second | 395 of 395 at Barrow and 473 of 473 at MinIO, with bytes, ETag, checksum, tags and lock |
 | One master over 80 ms | 90% of the link or the disks | 97% of a link of 1 Gbit/s. **Missed for the disks:** 66% of their media rate for 20 GiB, and 80% in its middle, where one seek per shard allows 87% |
 | Ingest at the peak with both features | 95% | 99 to 100%, and 96 to 98% with a dead and a slow disk. Copies run at 135 to 140% and 113 to 120% of the peak |
@@ -131,7 +132,7 @@ Of the independent test's scripts, three still exit with 1. One has those object
 versions under load, and counts the second copy of a restored version as a duplicate. For the runs above it was changed to allow one further copy for each deleted newer version, and to compare the current versions.
 
 The key that stayed pending had 820 changes with only two sizes. Each of its versions listed the remote again, and read every earlier copy of its size. One listing now serves the whole
-backlog, and 820 such versions catch up in 53 s, equal and in order. The outage of an hour was not repeated with that fix.
+backlog, and 820 such versions catch up in 53 s, equal and in order. The outage of an hour then passed with the same script and limits.
 
 These runs also found that an empty multipart object never reached MinIO, which computes no checksum for it. Writing down the remaining risk showed that `compare` missed a copy that was hidden by a delete
 marker at the remote. Both are fixed.
