@@ -344,3 +344,17 @@ parts, and the first round takes 5.7 s twice. They take 42 s on a disk of 1 MB/s
 By calculation that is 2 of the 5 points that `hdd` had lost. The rig itself could not confirm it, because
 the CPUs had no idle time: 60, 68, 70 and 79% with the change, and 71, 72, 76 and 79% without.
 With 11 to 15% of the CPUs idle it gave 74 and 76%, so the rest of that loss is not explained.
+
+## Scenario figures that 0.5.0 did not repeat
+
+These are single runs of earlier builds, which the manual no longer shows.
+
+| Scenario | Result |
+|---|---|
+| `starved-gateways-70` | 89%, all that its parts of 256 KiB allow |
+| `starved-gateways-haproxy`, 3 runs | 52 to 82%. The health check of the starved nodes failed after 4.0, 6.5 and 19 s, against a target of 5 s |
+| `placement-steady` | 92.4% against a target of 97%, and 82.7% with the hash. The p99 time per GB was 1.8 times the median, 1.24 times from 56 parts, and 3.5 times with the hash |
+| `placement-wave`, 4 runs | 65 to 75% against 70%, and 49 and 58% with the hash |
+| `placement-mixed` | 92.5% against 95% |
+| `placement-filling` | 96.3 and 97.4% of the usable space at the first refusal |
+| `expansion` | The new set was active after 4.8 s, and goodput rose 1.94 times in the first minute |

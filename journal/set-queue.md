@@ -121,7 +121,7 @@ With 110, 118, 130 and 145 s in flight, 0, 1, 2 and 3 of 8 masters fail, which i
 ## What remains
 
 - **Keeping uploads alive has its price.** With parts of 72 ms and arrivals at 4 times the capacity for 10 minutes, the waiting parts reach 100 s. No master fails, but then nearly all capacity goes
-  into keeping them alive: 5% in masters that finish meanwhile, and 65% at twice the capacity. Refusing new uploads would finish more, and fail those.
+  into keeping them alive: 5% in masters that finish meanwhile, and 65% at twice the capacity, before [fewer uploads shared the set](admission-rules.md#changed). Refusing new uploads would finish more, and fail those.
 - **180 writers of one key still get 503.** With fsyncs of 20 ms on a busy machine, a quarter of their Creates and 41% of their PutObjects failed at one attempt each. A register commits one change per round. A node would have to
   commit the changes of its waiting requests together, which changes the proposer, and was not built.
 - **The calls of a part** have [their own file](calls-per-part.md).
@@ -136,21 +136,33 @@ A mock server refused the first two attempts of each of 160 parts, with 16 in fl
 
 ## The targets
 
-Single runs of debug builds with capped disks, on a busy machine. Bold figures miss their target.
+Release builds with capped disks, on a machine with a load average of 100 to 350. They are of the commit that [changed the rules](admission-rules.md), unless a row says "before". Bold figures miss their target.
 
-| Workload | Target | Measured | The limit of a miss |
+| Workload | Target | Runs | The limit of a miss |
 |---|---|---|---|
-| boto3 with 90 s in flight, 15 minutes | No third attempt | 0 of 1,265 parts | |
-| With 118 s, 25 minutes | As few failures as the bound requires; 90% | 1 of 8 failed, which is the bound; **88%** | That master lasted for 23 minutes, and used 10% of the disks |
-| Masters arrive at 2 and 4 times the capacity | 85%, 70% | **82%**, 82%; none fails. Earlier 86%, 82% | The disks ran at 100%. The rest keeps the newer uploads alive, and one master is 4 points |
-| Requests like those of the SDKs for Rust and C++, as 5% of the parts at peak | No master fails | None of their 96 parts was refused | |
-| Links of 1, 10 and 100 Gbit/s, scaled | 90%, none fails | 98%, none fails | |
-| 5 senders at a scaled 130 Mbit/s and 4 fast ones, on one node | The same | 90% for the fast ones alone, and none fails, in 2 runs | The slow ones need second attempts. With `bench --link-speeds`, which sends whole chunks and so looks stalled, **one failed in 3 of 4 runs**, two of them with an earlier build |
-| Calls and Opens per part; new connections per node | 60, 1.05; 1/s | 51, 1.00; **1.5/s**. Degraded **67**, 1.00; 0.7/s | [Calls for slow disks, and pools that still grew](calls-per-part.md) |
-| PutObject of 1 kB at peak | 0.1 s | 0.03 s, and 0.22 s at most | |
-| Complete on hot keys | 2 s; 10 s | 0.25 s; 6.1 s. It was 36 s and 175 s before the disks' I/O window followed their rate | |
-| A set degrades while idle | 1.3 times | 1.05 to 1.1 times, [with a probe](placement.md#a-set-that-degrades-while-idle) | |
-| Two nodes die behind HAProxy; a gateway lacks a set | No master fails | None in either case | |
+| boto3 with 90 s in flight, 15 minutes | No third attempt | 0 of 1,264 parts. Before, and with a debug build, the same | |
+| With 118 s | Only the newest fail, and as few as the bound requires; 90% | 1 of 8 failed in each of 4 runs, which is the bound. After 25 minutes: **89%**, and before 90% and **89%**. After 30: 90% with a debug build, and 91% before. After 45: 94%, before | The master fails after 18 to 21 minutes, when all quotas are used up. Until then it has an eighth of the disks, so the share is 87.5% at that moment, and rises from there. It is 92% when the others reach 300 parts, the size of the smallest master. Failing it sooner would also fail it in an overload that ends in time |
+| Masters arrive at 2 and 4 times the capacity | 85%, 70% | 102% and 90% in 4 runs each; none fails. Before: 86% at twice | Over 100% includes work from before the window. The mean time of a master fell by 8% in the model |
+| The arrivals stop | Every master finishes | 74 of 74, and 147 of 147 | |
+| The SDKs for Rust and C++, as 5% of the clients at peak | No master fails | The real SDK for Rust and pyarrow stored 8 and 2 masters without a refusal, in one run. Imitations had none of 104 parts refused in 3 runs | |
+| Links of 1, 10 and 100 Gbit/s, scaled | 90%, none fails | 98, 97, 98%; none fails | |
+| 5 senders at a scaled 130 Mbit/s and 4 fast ones on one node, with parts of 4 MiB | The same | 100% in 3 runs; none fails. Debug builds with variants of the rules, at a load average of up to 540: 85 to 100% in 7 runs, and none fails | |
+| The same with parts of 512 KiB | The same | 98%, but **one or two masters fail** in 13 of 15 runs, before and with variants of the rules | [The sockets' buffers take whole parts](admission-rules.md#five-slow-senders-and-bench---link-speeds), so each needs 62 s with or without a permit |
+| Calls and Opens per part; new connections per node | 60, 1.05; 1/s | Healthy: 52, 1.00; 0.2/s. Degraded, before: **67**, 1.04; 0.3/s. The dense site: **72**, 1.03; **1.9/s**. 480 nodes: **167, 1.29; 8/s** | [A part needs 43, and the rest watches faults. The pools still grow](calls-per-part.md#release-builds-and-what-stands-in-the-way) |
+| PutObject of 1 kB at peak | 0.1 s | 0.03, 0.03, 0.02 s, and 0.24 s at most | |
+| Complete on hot keys | 2 s; 10 s | 0.24, 0.21, 0.28 s; 2.6, 4.1, 2.9 s | |
+| A set degrades while idle | 1.3 times | 1.05, 1.08, 1.08 times, [with a probe](placement.md#a-set-that-degrades-while-idle) | |
+| A gateway lacks a set | It keeps no request | Its health check fails, and no master does, in one run | |
+| Three nodes die at once behind HAProxy | No master fails | None of 4 in each of 3 runs, and of one with two nodes | |
+| PutObject beside a degraded and an added set | It uses the added one | 8 of 8 objects have 12 holders there | |
+| The rules of the permits | Fair queueing and one eviction; a gain for each | [Each has a test, and a figure](admission-rules.md) | The shares remain, because each has a gain |
+| `barrow bench` and the model follow the retry quotas | Like real clients | [75 parts against 72 to 79](#the-retry-quotas-of-real-clients), not repeated | |
+
+Uploads of one second are equally new, and a random number orders them. In the one run that printed their ids, all 8 masters were of one second.
+
+**`RequestTimeout` at the dense site is still unconfirmed, but has a likely cause.** It hit 0.15% of the attempts in the run with lasting faults, and 86% of those in seconds 20 to 30, on all nodes alike. Earlier runs show the same
+seconds, with and without a scaled minimum rate. TCP repeats a segment that was dropped at the common start after 12.6 and then 25.4 s, so a body that gets its permit between those times stalls. The kernels' counters of drops would prove it.
+No master failed.
 
 The simulation's check of the write delay now sends three tiny parts instead of one before its burst, with the same limit. By reading, a disk's rate keeps its last three commits however old they are, so one part
 did not lower it, and three bodies then fitted into the delay. The seed that failed does not carry over to a later build.
