@@ -121,8 +121,50 @@ So ingest **is slower than in 0.4.0**, by 4 to 8% in each rotation, and that is 
 **Wrong guess:** that the set's queue causes it. A disk counts as 128 MiB/s at most, so a set runs 72 parts, and each of 12 gateways had only 5 or 6 bodies for the 16 lanes of MD5.
 One profile gave 0.53 s/GB for MD5 against 0.34. But three more gave 0.37 to 0.43 against 0.33 to 0.38, and admitting more parts gained nothing. A later commit removes that change.
 
-The next suspect is memory. On saturated CPUs, gateways skip disks that seem to lag, keep hints, and may retain all 12 shards of a part. One node skipped 8 shards in a run, and RSS is 130 to 250 MB higher.
-That is not profiled apart. The scaling of one gateway was not measured again, because it needs 32 idle CPUs.
+## The cause of the regression
+
+One profile of each release on Zen 5, in CPU s/GB. Only page faults differ by more than the noise.
+
+| Ingest | tmpfs | TCP | MD5 | CRCs | Page faults | Tasks, codec, other | Total |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 1.08 | 0.92 | 0.45 | 0.21 | **0.19** | 0.72 | 3.57 |
+| 8899e1fd | 1.05 | 0.91 | 0.43 | 0.21 | **0.31** | 0.72 | 3.63 |
+
+In 0.4.0 they end after the first second. In the later build they continued, mostly in copies of frames. Temporary counters showed up to 140 skipped shards and 40 wholly retained parts
+in a run of 192 parts, and the run with those 40 spent 0.51 s/GB on faults.
+
+**The write meter counted a shard only at its commit.** A fast disk interleaves 72 shards, so it committed nothing for seconds and then all of them. Its rate fell and rose by chance, and gateways
+judged it lagging. With three such disks, a part retains all its shards. A disk that does not seek now counts each extent when it is written.
+
+Debug builds with those counters, in rotation on the busy machine. Runs that the rig aborted, when the machine ran out of memory, are missing.
+
+| Median (range) | Runs | MB/s | CPU s/GB | Retained parts | Batches of MD5 |
+|---|---|---|---|---|---|
+| Before | 4 | 1,492 (1,455-1,556) | 3.65 (3.53-3.73) | 8 (0-11) | 9,390 |
+| **Extents count** | 5 | 1,652 (1,571-1,762) | 3.40 (3.21-3.59) | 1 (0-2) | 8,090 |
+| And a batch of MD5 awaits only the bodies that have started | 5 | 1,523 (1,117-1,670) | 3.68 (3.37-4.33) | 3 (1-11) | 8,080 |
+| And a body yields after each chunk | 4 | 1,560 (1,338-1,747) | 3.54 (3.34-3.71) | 1.5 (0-4) | 8,380 |
+| And a disk counts as up to 512 MiB/s | 3 | 1,557 (1,421-1,626) | 3.50 (3.36-3.61) | 8 (2-12) | 8,380 |
+
+Only the first change is kept. With disks of 8 MB/s, one of 1 MB/s and parts of 32 MiB, ingest was 64.6 MB/s with it and 63.4 without, in one run each.
+
+Single runs before that change, beside references of 3.55 and 3.74 s/GB in the profile. None is outside the variation of page faults, which was 0.11 to 0.51:
+
+| Attempt | CPU s/GB |
+|---|---|
+| A part waits 200 ms for its last streams before it copies their frames | 3.39 |
+| It leaves 2 frames uncopied, and the pool keeps 512 MiB | 3.39 |
+| Frames, sockets and extents of 1 MiB, with that wait and that pool | 3.43 |
+| That wait, with extents of 256 KiB; with send buffers of 1 MiB | 3.56; 3.55 |
+| Disk threads pre-empt the others; also with a higher priority. Debug build, whose reference took 3.82 | 3.92; 3.76 |
+
+**Wrong guess:** that MD5's lanes stay empty because one body runs ahead. A batch has 6.3 of its 16 lanes filled, and its gateway has only 6.9 bodies, because 12 gateways share the at most 128 parts
+of one set. Full lanes would save 0.25 s/GB, but only a site with more sets than that gives each gateway 16 bodies.
+
+### What remains of it
+
+In three traced runs, every skipped shard was in one interval of 0.2 s at the start. The skipped disk still reported its *assumed* rate of one shard per second, while most others had measured theirs.
+That makes 15 to 56 hints, once after the nodes start, and a Complete of that time waits for them. A report does not say that its rate is assumed, and adding that would change a message.
 
 ## Single requests, again
 

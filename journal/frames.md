@@ -70,7 +70,7 @@ One run each. The first column is a release build and the others are debug build
 Promises could stay in memory, which would remove the prepare phase of Create too. It was not built: after a power loss of the whole set, it would be safe only if every accept request
 were fenced by start numbers, and that changes the protocol that the models check.
 
-## What stands in the way
+## Where the time went then
 
 Milliseconds in each second of a real-time disk, in the merged build:
 
@@ -84,7 +84,39 @@ Milliseconds in each second of a real-time disk, in the merged build:
 | Create; part; Complete, median at half speed | 0.4; 0.8; 0.8 s | 0.9; 2.4; 3.1 s |
 
 The log and the registers cost 300 ms with 64 frames, because each cycle visits both. The CLI has only 10 requests in flight. What remains are Create's prepare phase, the markers of a part, and registers on an SSD.
-In the last third of both runs the rate fell, from 48 to 28% and from 62 to 45%. That is not diagnosed, so longer runs may be lower.
+In the last third of both runs the rate fell, from 48 to 28% and from 62 to 45%.
+
+## The fall is XFS's writeback
+
+A run of 66 s had two such falls, 30 s apart, and the full rate between and after them. In each, a disk made about 400 small scattered writes instead of 65 a second, and wrote almost no shards for a second
+of its time. XFS writes its changed inodes and directory blocks every 30 s, and new upload directories are spread over 256 prefixes and all allocation groups.
+
+So the rate does not decay. The writeback costs about 3 points at half speed, where it comes twice as often in the disks' time. The disks do it at different moments, and look lagging meanwhile:
+that run published 38 of 2,418 frames with 9 holders, and 29 with 10 or 11.
+
+## One journal write
+
+A group [needs only one write of the log](disk-scheduler.md#one-journal-write-for-a-group) if all of its files are in the drive's cache. A manifest went through the page cache, and under this load nearly every group has one.
+It is now written with `sync_file_range`, which returns after XFS has logged its size and extent.
+
+| Option | Verdict |
+|---|---|
+| **`sync_file_range`** | Built. It needs one call of unsafe code |
+| A direct write of a whole page, and then a truncation | By reading, the truncation zeroes the rest of the page through the page cache |
+| Padded manifests | It would change a stored format |
+
+| One run each, N = 64 | Before, over 66 s | After, over 25 s |
+|---|---|---|
+| Share of the roofline; in a third without writeback | 44.6%; 48.4% | 48.8%; 53.6% |
+| The log, ms in a second | 175 | 136 |
+
+`power_loss.py` found nothing in 15 cuts. Without the call of `sync_file_range`, it lost an object in the first cut, so its load reaches this path. The simulation's drives model it too.
+
+## What stands in the way
+
+A disk's cycle has about 50 ms without shards: 14 to reach the log, 15 to reach the registers, 8 to return, 7 for manifests, which XFS puts into gaps, and 6 idle. A frame waits for about 8 cycles,
+because each of its steps needs the ninth of 12 disks. With N frames of 7.5 ms, the shards' share is then 7.5 N / (7.5 N + 8 x 50): 55% for N = 64, before the writeback. Only fewer steps or a faster device for the log
+and the registers raise that.
 
 Checkpoints were measured on a nearly empty database. With 575,000 keys their pages are scattered, and will cost more.
 
