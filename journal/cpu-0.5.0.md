@@ -153,7 +153,8 @@ Single runs before that change, beside references of 3.55 and 3.74 s/GB in the p
 | Attempt | CPU s/GB |
 |---|---|
 | A part waits 200 ms for its last streams before it copies their frames | 3.39 |
-| It leaves 2 frames uncopied, and the pool keeps 512 MiB | 3.39 |
+| A body yields after each chunk; with that wait too, and a batch that awaits fewer lanes | 3.38; 3.31 |
+| A part leaves 2 frames uncopied, and the pool keeps 512 MiB | 3.39 |
 | Frames, sockets and extents of 1 MiB, with that wait and that pool | 3.43 |
 | That wait, with extents of 256 KiB; with send buffers of 1 MiB | 3.56; 3.55 |
 | Disk threads pre-empt the others; also with a higher priority. Debug build, whose reference took 3.82 | 3.92; 3.76 |
@@ -163,7 +164,7 @@ of one set. Full lanes would save 0.25 s/GB, but only a site with more sets than
 
 ### What remains of it
 
-In three traced runs, every skipped shard was in one interval of 0.2 s at the start. The skipped disk still reported its *assumed* rate of one shard per second, while most others had measured theirs.
+In three traced runs, all parts that skipped a disk began in one interval of 0.2 s at the start. The first such disk of each still reported its *assumed* rate of one shard per second, while most others had measured theirs.
 That makes 15 to 56 hints, once after the nodes start, and a Complete of that time waits for them. A report does not say that its rate is assumed, and adding that would change a message.
 
 ## Single requests, again

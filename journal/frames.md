@@ -91,8 +91,8 @@ In the last third of both runs the rate fell, from 48 to 28% and from 62 to 45%.
 A run of 66 s had two such falls, 30 s apart, and the full rate between and after them. In each, a disk made about 400 small scattered writes instead of 65 a second, and wrote almost no shards for a second
 of its time. XFS writes its changed inodes and directory blocks every 30 s, and new upload directories are spread over 256 prefixes and all allocation groups.
 
-So the rate does not decay. The writeback costs about 3 points at half speed, where it comes twice as often in the disks' time. The disks do it at different moments, and look lagging meanwhile:
-that run published 38 of 2,418 frames with 9 holders, and 29 with 10 or 11.
+So the rate does not decay. The writeback costs about 3 points at half speed, where it comes twice as often in the disks' time. That run published 38 of 2,418 frames with 9 holders, and 29 with 10 or 11.
+We suspect that disks look lagging during their writeback, and did not trace it.
 
 ## One journal write
 
