@@ -112,6 +112,16 @@ It is now written with `sync_file_range`, which returns after XFS has logged its
 
 `power_loss.py` found nothing in 15 cuts. Without the call of `sync_file_range`, it lost an object in the first cut, so its load reaches this path. The simulation's drives model it too.
 
+Later builds, which also have the disks' shorter cache:
+
+| | c7e5e67c, debug | The release |
+|---|---|---|
+| One CLI, MB/s; its master; ratio | 97; 206; 0.47 | 94 and 95; 207 and 189; 0.45 and 0.50 |
+| N = 64, over 45 and 60 s | 48.0% | 46.9% |
+| N = 256, over 30 s | | 61.4% |
+
+All their frames had 12 holders. With this change alone, the CLI had 98 MB/s and 0.50. The ratio varies mostly with the master, which the CLI itself limits.
+
 ## What stands in the way
 
 A disk's cycle has about 50 ms without shards: 14 to reach the log, 15 to reach the registers, 8 to return, 7 for manifests, which XFS puts into gaps, and 6 idle. A frame waits for about 8 cycles,
