@@ -1,7 +1,7 @@
 # Holders on hard disks, returning disks, and the gain of each rule
 
 This continues [deferred-shards.md](deferred-shards.md). [The write path](../docs/design/write-path.md#awaited-hints) has the resulting rules, and
-[the last section](#every-row-of-the-target) has every row of the target.
+the last section has every row of the target.
 
 ## The headline figure was too high
 
