@@ -33,7 +33,7 @@ Repair's weight, with the share of hints, only divides that sum. So we kept the 
 | **The window starts the most urgent object's shards first, and pending bytes omit stored shards** | Chosen. A master that lacks 3 shards no longer waits behind one that lacks 3,000 |
 
 The window ended the failures, but the missing shards still stopped falling. Our first guess was that repair's reads made the sources lag, because 14% is just above the 13% that a disk may be slower.
-Counts for each disk refuted that: only the returned disk got hints. The cause was on that disk. **Each round audited every object that it attempted**, which reads up to 32 footers at the priority of metadata.
+Counts for each disk refuted that: nearly only the returned disk got hints. The cause was on that disk. **Each round audited every object that it attempted**, which reads up to 32 footers at the priority of metadata.
 Rounds that only wait for hints follow each other every second. The disk lagged, was skipped, and got more to repair. Storing the manifest audits the shards anyway, so repair now audits only after a failure.
 
 Each row is one run, over 100 to 200 s from about 20 s after the disk's return. The machine was overloaded by other work. Percentages are of the roofline, or of one disk's rate.
@@ -52,7 +52,7 @@ Each row is one run, over 100 to 200 s from about 20 s after the disk's return. 
 | | And no audit while shards are missing | 62% | 22% | 18% | 89% | 0 |
 | | And none before a failure | 69% | 10% | 25% | Over 100%, so some disk had lost its cap in the restart | 0 |
 
-What stands in the way is that disk's bandwidth: it is useful for 94% of the time. Parts under 1 MiB also pay for a sample of footers in each Complete, which real masters do not.
+What stands in the way is that disk's bandwidth: it is useful for 94% of the time. In these runs, parts under 1 MiB also paid for a sample of footers in each Complete, which real masters do not.
 The end of a catch-up is slow. In one run about 50 hints for each disk kept circulating, because each Complete defers new shards while it waits for old ones.
 
 ## `can-stop`
@@ -69,6 +69,7 @@ We restarted nodes in turn at saturation, with a stall of 1 to 5 s in each set e
 | 16, at a load average of 300 to 500 | 8, 18, 57, 57, 23, 44, 148 | 12, 22, 24, 28, 43, 106, 101 |
 
 The mean fell from 37 to 31 s, which these runs cannot tell from chance. Far fewer checks refuse, but each takes longer: a stall of over 3 s makes its set begin again without that disk.
+With 58 sets for each node, the [dense site](time-at-the-dense-site.md#restarts-and-the-recovery-under-load-a-third-time) then had 9 to 32 s, instead of 5, 53 and 160 s.
 
 ## A broken link of the mover
 
@@ -76,7 +77,27 @@ An independent test cut the link between the mover and one node outside set 0. T
 Relaying the survey through another node would need a new message, and would double the time of each survey beside a dead node. Instead, the mover asks the others once a silence has lasted for
 `repair.spare_delay`, and fails if one of them reaches the node. That starts the next mover, as for any failing coordinator, and status names the cause. It costs the delay a second time.
 
+A later test found three remainders, which are in the known issues. A node with only spares never counts as silent. At most two movers run. And two movers that cannot reach each other keep replacing the
+target of a drain, so two at a time are not always harmless. All three have one cause: a survey has only what the mover itself can reach. The relayed survey would have removed them, and was the better choice.
+
 ## Tests
 
 `refill_from_saturated_disks_queues_no_read_until_it_times_out`, `can_stop_waits_for_a_hint_that_permits_the_stop` and `spare_takes_over_from_a_dead_node_although_the_first_mover_cannot_reach_another`
 fail without their changes, and pass with 7 seeds each. The saved audits have no test. No fault test was changed.
+
+## Every row of the target for moves
+
+"Release" is the release build of 8a011b75, with 12 nodes on an overloaded machine and boto3 with 3 attempts, as in [the first runs](moves.md#the-targets). Other runs used the optimized debug build of 9ff5f4fa.
+
+| Check | Target | Measured |
+|---|---|---|
+| A disk dies; a node dies | 12 holders with no command | A disk: `spare_replaces_a_dead_disk_and_is_one_of_eight_survivors`. A node: 3 of 3 with the release, and 0 of 53 masters failed. 58 members at the dense site |
+| The refill beside a light load | 40% of a disk in each set | 4 sets at once, the slowest at 88, 88 and 81% of disks capped at 5 MB/s, with the release |
+| The same at the brief's peak, 39% of the disks | | Capped disks, mean of 4 sets: 40, 42 and 47% by rebuilds, and 49, 50 and 52% with hints. Ingest kept 90, 86 and 82%. A modelled hard disk: 98 and 100 MB/s of 200 |
+| The same at saturation | | **Missed:** 10 to 20% by rebuilds, and 16 to 25% net with hints. The disk is useful for 94% of its time, so [the rest is ingest](#the-limit). A modelled hard disk: 23.5 MB/s, with 81% of the ingest |
+| Draining an idle modelled hard disk; at the peak | 175 MB/s; 95% of ingest | 181 MB/s; 100%, in three earlier runs each. Not repeated after the last changes of the scheduler: the one attempt ended for lack of memory |
+| A rack is cut off | No spare is used | None in 3 runs with the release, and 0 of 127 masters failed. None at the dense site |
+| All nodes are replaced | No master fails, status exits with 0, the space is usable | 0 of 168 masters failed, 36 of 36 exits with 0, and 4 times the space, in 3 runs with the release. The key of a full set: `key_of_a_full_set_gets_the_space_of_larger_nodes` |
+| One node joins 12 | A new set, one disk of each set per node | 13 sets on 12 nodes each in 3 runs with the release, and 0 of 44 masters failed |
+| 14 simulated days | No loss, and an early alert | `spares_outlast_fourteen_days_of_dying_disks_and_status_warns_early` passes |
+| A fault at each step | Every promise holds, and 8 disks serve | The 36 cases of `move_steps.rs` pass. Three kinds of lasting broken links stall a move, as above, and lose nothing |
