@@ -347,7 +347,8 @@ With 11 to 15% of the CPUs idle it gave 74 and 76%, so the rest of that loss is 
 
 ## Scenario figures that 0.5.0 did not repeat
 
-These are single runs of earlier builds, which the manual no longer shows.
+The manual's `slow-set`, `trickling-clients`, `idle-clients`, `skew` and `overload-12x` are of an optimized debug build. At a load average of 330, `drift-3` reached only 59%, and `drift-slow-disk` 49% with 11 holders.
+The following are single runs of earlier builds, which the manual no longer shows.
 
 | Scenario | Result |
 |---|---|

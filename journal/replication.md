@@ -100,6 +100,18 @@ At saturation the disks wrote 9% less with copies, although the acknowledged byt
 In that middle half, a disk transfers for 83% of its time, positions for shards for 12% and for other work for 4.5%, and idles for 0.6%. The whole copy takes 2.3 s longer than at that rate,
 of which the last part needs 1.3 s on its one connection.
 
+A master of 8 GiB with the release build on 8 quiet cores shows what its start and end cost. Each row is one run, in seconds at full speed:
+
+| TCP window | To the first MiB | To a quarter | The middle half | The last quarter | To `COMPLETED` | Whole copy |
+|---|---|---|---|---|---|---|
+| 4 MiB, the default of Linux | 0.89 | 1.88 | 1.81 | 1.56 | 0.32 | 6.5 s, 56% |
+| 32 MiB | 0.90 | 1.27 | 1.83 | 1.26 | 0.24 | 5.5 s, 65% |
+
+In the middle half, each disk read 173 MB/s with 0.98 seeks per shard, and idled for 1%. That is the limit of one seek per shard, at which this master takes 4.1 s. The link carried more then, because parts that had been read earlier were still being sent.
+So the start and end cost 2.3 s with any size, and 1 s of that is the TCP window of the last parts' connections. By arithmetic a master of 200 GB gets 85%.
+
+We did not remove the rest. Reading the first parts during the three requests that open the remote upload needs a new message, and sending the last parts while they are read costs seeks. On paper each gains about 0.5 s, and neither can pass 87%.
+
 - **The cause was the size of the reads.** Copies had a quarter of the clients' headroom for large windows, and so read 1 MiB at a time. They now read one whole window per part, outside that budget.
 - **Three limits replace the one on transfers.** All nodes together read 32 parts of a set, so that a saturated set cannot take every transfer. Memory counts until a part is sent, and a connection until
   the remote answers. By calculation, memory that waited for a remote's hard disks would have limited a node to 480 MB/s, against the 625 of the peak. The rig's remote answers at once, so this is unmeasured.
@@ -114,6 +126,8 @@ What stands in the way:
 
 ## The rows of issue 46
 
+The power losses, the outage and the master of 8 GiB ran with the last builds. The other rows were not repeated.
+
 | Row | Target | Measured |
 |---|---|---|
 | From Complete's answer to the event, at peak | p99 under 1 s | 19 ms of 488 events, at most 78 ms; 14 ms of 127 |
@@ -121,11 +135,12 @@ What stands in the way:
 | All 12 nodes and their disks lose power, 83 times | The same | No difference in 866 versions of three runs of `power_loss.py --replication`. Each has its event, and 37 events came twice. With disks that ignore flushes, the script reports a loss |
 | Both remotes and the webhook are down for an hour | The same, and no write fails or waits | None of 3,331 writes failed. Their p99 was 140 ms, with and without rules. Both remotes had all 2,982 versions after 154 s. Every event arrived, except 565 of one key that collapsed as documented. An earlier run had left one key pending: see below |
 | The first site is destroyed under load, after a script has deleted every unlocked version | Every `COMPLETED` version is at the second | 395 of 395 at Barrow and 473 of 473 at MinIO, with bytes, ETag, checksum, tags and lock |
-| One master over 80 ms | 90% of the link or the disks | 97% of a link of 1 Gbit/s. **Missed for the disks:** 66% of their media rate for 20 GiB, and 80% in its middle, where one seek per shard allows 87% |
+| One master over 80 ms | 90% of the link or the disks | 97% of a link of 1 Gbit/s. **Missed for the disks:** 66% of their media rate for 20 GiB, and 56% for 8 GiB. In the middle they read at the 87% that one seek per shard allows, and the start and end cost 2.3 s |
 | Ingest at the peak with both features | 95% | 99 to 100%, and 96 to 98% with a dead and a slow disk. Copies run at 135 to 140% and 113 to 120% of the peak |
 | A bucket without rules | No added call or fsync | 35.9 register commits per PutObject before and after another bucket got rules. 64 to 68 calls before and 66 after, with background calls |
 | A crash in the middle of a master | At most the parts in flight are sent again | 10 and 60 of 300, and none that the remote had stored |
 | MinIO | The same guarantees | Met, unless [MinIO itself delays a write](late-writes-at-a-remote.md#what-remains). It refuses keys with `.`, `..` or `//`, 2 KiB of metadata and tags that are not ASCII, which stay pending |
+| A restored version is current at the remote | | **Not if its successor was deleted below a marker that is not replicated.** A tester found this after the last change, and it is a [known issue](../docs/known-issues.md) |
 | A wrong endpoint, key, certificate or bucket; `mc watch` | Refused with the cause | Met in the client tests |
 
 Of the independent test's scripts, three still exit with 1. One has those objects that MinIO refuses, and one changes a lock to `COMPLIANCE` without the right to do so at the remote. The third deletes

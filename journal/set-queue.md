@@ -147,7 +147,7 @@ Release builds with capped disks, on a machine with a load average of 100 to 350
 | The SDKs for Rust and C++, as 5% of the clients at peak | No master fails | The real SDK for Rust and pyarrow stored 8 and 2 masters without a refusal, in one run. Imitations had none of 104 parts refused in 3 runs | |
 | Links of 1, 10 and 100 Gbit/s, scaled | 90%, none fails | 98, 97, 98%; none fails | |
 | 5 senders at a scaled 130 Mbit/s and 4 fast ones on one node, with parts of 4 MiB | The same | 100% in 3 runs; none fails. Debug builds with variants of the rules, at a load average of up to 540: 85 to 100% in 7 runs, and none fails | |
-| The same with parts of 512 KiB | The same | 98%, but **one or two masters fail** in 13 of 15 runs, before and with variants of the rules | [The sockets' buffers take whole parts](admission-rules.md#five-slow-senders-and-bench---link-speeds), so each needs 62 s with or without a permit |
+| The same with parts of 512 KiB | The same | 98%, but **one or two masters fail** in 16 of 18 runs, before and with variants of the rules | [The sockets' buffers take whole parts](admission-rules.md#five-slow-senders-and-bench---link-speeds), so each needs 62 s with or without a permit |
 | Calls and Opens per part; new connections per node | 60, 1.05; 1/s | Healthy: 52, 1.00; 0.2/s. Degraded, before: **67**, 1.04; 0.3/s. The dense site: **72**, 1.03; **1.9/s**. 480 nodes: **167, 1.29; 8/s** | [A part needs 43, and the rest watches faults. The pools still grow](calls-per-part.md#release-builds-and-what-stands-in-the-way) |
 | PutObject of 1 kB at peak | 0.1 s | 0.03, 0.03, 0.02 s, and 0.24 s at most | |
 | Complete on hot keys | 2 s; 10 s | 0.24, 0.21, 0.28 s; 2.6, 4.1, 2.9 s | |
@@ -160,7 +160,7 @@ Release builds with capped disks, on a machine with a load average of 100 to 350
 
 Uploads of one second are equally new, and a random number orders them. In the one run that printed their ids, all 8 masters were of one second.
 
-**`RequestTimeout` at the dense site is still unconfirmed, but has a likely cause.** It hit 0.15% of the attempts in the run with lasting faults, and 86% of those in seconds 20 to 30, on all nodes alike. Earlier runs show the same
+**`RequestTimeout` at the dense site is still unconfirmed, but has a likely cause.** It hit 0.15% of the attempts in the run with lasting faults, and 86% of those in seconds 20 to 30, and earlier runs show the same
 seconds, with and without a scaled minimum rate. TCP repeats a segment that was dropped at the common start after 12.6 and then 25.4 s, so a body that gets its permit between those times stalls. The kernels' counters of drops would prove it.
 No master failed.
 
