@@ -292,7 +292,9 @@ failed their own tests. The overlap of repair's rounds and the rarer read probe 
 - `pacing_follows_a_disk_that_recovers_from_a_long_slowdown` stays slow for 120 s instead of 90, because four groups of the new size take 108 s. Its assertion is the same.
 - The scheduler's tests expect repair's new share and the new size of a full group.
 
-## What stands in the way
+## What stood in the way after the third round
+
+[Small requests on hard disks](small-requests-on-hard-disks.md) continues from here, and corrects points 3 and 4.
 
 1. **Small parts** are 3 points behind Ceph, whose journal is in memory. The way to the log and back takes 139 ms of a second, and 80 parts in flight allow no larger groups. Only a journal on another device removes that.
 2. **Short masters** cost `healthy` 5 points against `long`, for about six register writes and a manifest each. The disks write shards for 90 to 91% of their time, and acknowledgements scatter between 88 and 90%.

@@ -76,8 +76,8 @@ The run with 117.6% had idle disks for 10% of its time, while the host took CPU 
 **Our limit was too high.** The model reads at least 512 KiB in a sequence, so it wastes 256 KiB at the end of each shard. With that and one seek, a shard takes 48.6 ms on a new disk and 55.5 ms on an aged one,
 which is 129.6 and 113%. A first read of 260 KiB would avoid the waste, but only in this model, so we did not choose it.
 
-The first periodic inventory pass after the ingest falls into the window, and reads 16 manifests that the rig has evicted. It lowers one third of a window of 15 s by 14 points, although passes take 0.5% in the long run. The final figures
-therefore use `--phase-window 30`, which still includes it.
+The first periodic inventory pass after the ingest falls into the window, and reads 16 manifests that the rig has evicted. It lowers one third of a window of 15 s by 14 points, although passes take 0.5% in the long run. The final runs
+therefore use `--phase-window 30`, which still includes it. On new disks that was a mistake: the readers ran out of data in the last third.
 
 ## Changed tests
 
@@ -88,3 +88,55 @@ therefore use `--phase-window 30`, which still includes it.
   The next line still asserts that the markers have not joined the group.
 
 The single steps of a large read, the reader's first window and the early manifest of a long upload have no test of their own. They change only the order of work.
+
+## Every row of the target
+
+The runs alternated with 0.4.0, four clusters at a time on a quiet machine, with the release's disk code. No master failed or was corrupt. Ceph's and MinIO's earlier three runs stand, because the model is unchanged.
+
+| Row | Target | SATA | SAS | 0.4.0 | Verdict, and the limit of a miss |
+|---|---|---|---|---|---|
+| `long` | 94 | 94.8, 94.4, 94.4 | 94.7, 94.4, 94.4 | 81.0, 83.0, 83.1 | Met |
+| `healthy` | 90, and 12 holders | 91.2, 89.9, 91.8 | 90.8, 88.9, 90.4 | 71.2, 71.1, 80.9 | Met by the medians, and 73 of 73 masters. The disks wrote for 90.6 to 91.9% in all six |
+| `degraded` | 77 | 76.9, 77.2, 78.3 | 76.6, 80.0, 78.8 | 58.3, 71.7, 63.4 | Met by the medians |
+| Its readers | 13 | 13.2, 13.3, 13.3 | 13.4, 13.1, 12.3 | 16.4, 12.1, 15.9 | Met by the medians |
+| `aged` | 87 | 87.3, 86.8, 88.6 | 88.1, 86.7, 88.0 | 74.9, 75.9, 74.2 | Met by the medians |
+| `small-parts` | 72 | 75.7, 76.7, 75.6 | 75.6, 77.3, 75.5 | 51.7, 52.2, 54.0 | Met |
+| Cold reads | 128 | 122.3, 122.6, 122.8, and 123 to 126 until the data ran out | 122.4 | 112.5 | **Missed.** One seek for a shard allows 129.6. Probes, registers and the inventory take 25 ms of a second, and the disks idle for 15 |
+| Aged cold reads | 105 | 106.8, 106.5, 106.0 | 106.4 | | Met in 30 s. **102.7 in the former window of 15 s** |
+| `run.py --profile hdd` | 115 | 118.8 | | | Met, in one run of a development build |
+| Idle refill, MB/s | 175 | 181.9, 178.1, 180.3 | 178.4 | 102.4 | Met |
+| Scrub, MB/s | 165 | 168.2, 171.5, 171.6 | 170.0 | | Met |
+| Refill at saturation, MB/s | 24 | **16.8**, 33.7, 28.5 | 26.5 | | Met by the median. The low run had groups of 10 shards and 6% idle time, and is not traced |
+| Ingest beside it | 78 | 83.2, 78.2, 81.7 | **76.5** | | Met on SATA. In the one run on SAS the disks wrote for 79.7% |
+| Refill at the peak, MB/s | 80 | 83.1, **73.6, 56.7** | **49.1** | | **Not shown.** See below |
+| Slowest Create, full speed | 2 s | 1.3 | 1.3 | | Met, in one run each |
+| Slowest Complete | 2 s | 1.8 | **4.5** | | **Missed on SAS** by at least one master. See below |
+| Slowest first byte | 1 s | 0.3 | 0.4 | | Met, in one run each |
+| ext4 is not slower | | 89.9 | | 74 earlier | Met, in one run of a development build |
+| Fsyncs that are pure latency are not slower | | | | | Not repeated. It was 305 against 302 MB/s before these changes, which concern only disks that seek |
+| Power loss | No loss | 10 cuts each: XFS, ext4, an external log, long masters | 10 cuts | | Met |
+| `small-parts` beside Ceph | Ahead | 76 against 39.0 and 36.4 with only hard disks. 89.3, 88.6 and 88.5 against 79 with journals in memory | | | Ahead on equal hardware, and 3 points behind otherwise |
+| Create beside Ceph | Ahead | 0.7 s against 0.1 | | | **Missed.** Two fsyncs on saturated disks, against none |
+
+The scheduler, the cheaper markers, one file for each shard and the check of the mount option are in [disk-scheduler.md](disk-scheduler.md).
+
+Milliseconds of a disk's second on SATA, as the median of three runs:
+
+| | `long` | `healthy` | `aged` | `degraded` | `small-parts` | Aged cold reads |
+|---|---|---|---|---|---|---|
+| Shard writes, or reads in the last column | 956 | 918 | 883 | 789 | 779 | 724 |
+| Positioning between shards | 0 | 3 | 11 | 19 | 2 | 230 |
+| XFS log | 22 | 30 | 31 | 29 | 138 | 8 |
+| Registers | 2 | 18 | 29 | 17 | 20 | 4 |
+| Inodes, directories, manifests | 13 | 18 | 31 | 23 | 18 | 20 |
+| Idle | 7 | 12 | 13 | 12 | 46 | 13 |
+
+## What stands in the way
+
+1. **The refill at the peak was measured badly.** To save time, the window began 10 s after the replacement instead of 20. Ingest in the four windows was 40, 44, 48 and 53% instead of 39%, and the refill fell in that order.
+   We suspect the parts that were still queued from the saturated warm-up, and did not repeat it with the default delay. So a regression is not excluded.
+2. **A Complete that waits for a twelfth holder can still take seconds.** At half speed, the slowest took 1.0 to 3.0 s in 10 of the 12 runs of `healthy` and `aged`, and 7.1 and 7.9 s in two on SAS. Both of those had hints,
+   one of them 171. We did not trace them, nor the 4.5 s at full speed. Complete waits up to 10 s by design, because 12 holders come first.
+3. **Three more runs of the probes and one of Ceph are void.** The host took over 2,000 CPU seconds from the machine meanwhile, and the disks idled for 30 to 41% of their time. Their slowest Completes took 6 to 10 s.
+4. **Frequent small requests cost throughput.** Beside four probers, groups had 10 shards and ingest was 85 and 87%.
+5. Drains, the cold start and aged scrub (148 MB/s) were not repeated after these changes.
