@@ -88,6 +88,22 @@ The first pass concluded that the user pages repeated little. That was wrong, be
 Two reasons now stand only here or in a tester's report. Without `list_url_encode`, a key with a control character delays each listing of rclone 1.60 by about 40 s. And s5cmd's
 `--exit-on-error` does not keep `sync --delete` from emptying its target.
 
+| Pages | Words before | After |
+|---|---|---|
+| Guides and procedures | 15,478 | 12,680 |
+| Reference: settings, metrics, limits and S3 operations | 4,965 | 4,050 |
+| Promises and known issues | 3,433 | 3,130 |
+| Design, with the architecture | 11,067 | 9,020 |
+| Testing and benchmarking | 1,742 | 1,340 |
+| Measurements | 4,665 | 4,560 |
+| All of `docs/` | 41,350 | About 34,800 |
+
+These are counts of `wc -w`, taken before the release's last measurements were added. 2,300 of the words are in code blocks, and 3,200 are table bars and list markers, so the prose has about 29,300.
+
+**The aim of 22,000 words is missed again.** The guides, the reference and the promises alone have 19,900, and this pass found nothing more in them that also stands elsewhere. The aim would leave
+2,100 words for design, formats, testing and all measurements, which have 14,900. So it takes either a manual without design and measurement pages, or fewer features. 0.4.0 had 33,064 words without
+spares, drains, replication, events, quotas and expiring keys.
+
 ### What was checked
 
 - Every metric name, in both directions, and every identifier and path in backticks, by script. All exist, and no metric lacks a row.
@@ -104,5 +120,5 @@ Behaviour under faults was again only compared with the module documentation and
 |---|---|
 | Every test in the known issues is expected to fail | Four were ordinary tests that pass |
 | `needs attention` is added to the first line of status | It replaces `healthy` there |
-| A rebuild takes 32 hours, or 2.5 days beside ingest | The measured 182 and 85 MB/s give 31 hours and 2.7 days |
+| A rebuild takes 32 hours, 2.5 days beside ingest, and 10 days at saturation | The release's 180, 74 and 29 MB/s give 31 hours, 3 days and 8 days |
 | Five changes of 0.5.0 need no upgrade step | A script or procedure can depend on each: `confirm-clock` after an outage, 503 for a new bucket, a single format, 500 for a repeated request, and the new reset |
