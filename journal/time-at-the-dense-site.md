@@ -326,3 +326,7 @@ The rack's cut and the power loss leave 1.3 GB to rebuild, which would take over
 Our mistake was to expect recovery within the minute of load that the experiment has left.
 
 Status gives the time of the disk that needs longest, and estimated 17 to 20 minutes. No run has kept the load long enough to check that.
+
+## The released build
+
+The question: the released build lets Complete wait longer for holders, and has changed the pace of hints and the order in overload. Each experiment above has one run of its last build. Do their figures hold with this build, and how much do they vary?
