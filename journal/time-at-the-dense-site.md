@@ -330,3 +330,17 @@ Status gives the time of the disk that needs longest, and estimated 17 to 20 min
 ## The released build
 
 The question: the released build lets Complete wait longer for holders, and has changed the pace of hints and the order in overload. Each experiment above has one run of its last build. Do their figures hold with this build, and how much do they vary?
+
+The build is 8a011b75. These machines were busier than the earlier ones: the hypervisor took 1.0 of a node's 6 vCPUs in the mean and up to 3.6, against 0.25 in the first run of `dense-lasting`.
+`dense-lasting` and `dense-restart` drew other faults than before. No master failed in these three runs, and all 18,504 read back exactly.
+
+| | Goodput | Before | Masters with 12, 11, 10 and 9 holders | p99 time per GB over the median | Before |
+|---|---|---|---|---|---|
+| `dense-lasting` | 93.1% | 93.8% | 48, 41, 10, 1.0% | 1.64 | 1.54 |
+| `dense-steady` | 91.1% | 91.8% | 44, 41, 13, 1.8% | 1.66 | 1.62 |
+| `dense-restart` | 86.6% | 84.8% | 83, 16, 1.1, 0.1% | 1.37 | 1.31 |
+
+`can-stop` took 12, 42, 67 and 42 s, so only 4 nodes restarted under load, which explains a part of that higher goodput.
+
+The first two runs are worse than before: more masters have 9 holders, 0.3 to 0.4% of the attempts failed instead of 0.2%, and 8 and 37 attempts reached the client's timeout of 60 s, which none had. The builds did not
+alternate on the same machines, so **we cannot tell whether the machines or the build cause that.**
