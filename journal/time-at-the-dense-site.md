@@ -344,3 +344,17 @@ The build is 8a011b75. These machines were busier than the earlier ones: the hyp
 
 The first two runs are worse than before: more masters have 9 holders, 0.3 to 0.4% of the attempts failed instead of 0.2%, and 8 and 37 attempts reached the client's timeout of 60 s, which none had. The builds did not
 alternate on the same machines, so **we cannot tell whether the machines or the build cause that.**
+
+In `dense-operations`, 745 masters failed, all within 40 s of the power loss, and the other 6,419 read back exactly. 29, 52, 15 and 4% were published with 12, 11, 10 and 9 holders, and every object had 12 by second 420, with no command.
+While only the spares lacked shards, the backlog fell from 331 to 292 MB in 34 s under the full load. After the power loss it stayed at 1.4 GB until the load ended, with goodput at 69 to 73%.
+Status never said that repair could not finish, but its estimate jumped between 22 minutes and over 2 hours.
+
+### The rows of the target
+
+| Row | Target | Measured | The limit of a miss |
+|---|---|---|---|
+| Lasting faults: goodput | 95% | **93.8, 93.1%** | Readers and footers leave [94.2% at this scale](#lasting-faults-alone). Sets without readers have 96.4% |
+| Their p99 time per GB over the median | 1.3 | **1.54, 1.64** | Masters of two rounds of parts. Those of 64 to 72 parts had 1.29 in the first run |
+| A rolling restart beside stalls: goodput | 85% | 85.5, **84.8**, 86.6% | 2, 5 and 4 of the 36 nodes restarted under load |
+| Its masters with 11 or 12 holders | 95% | 99.1, 98.9, 98.8% | |
+| A destroyed node, a rack and a power loss | Nothing lost, only the power loss fails masters, and 12 holders without a command | Met in 4 of 4 runs | 12 holders returned only after the load had ended |
