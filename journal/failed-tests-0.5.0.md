@@ -42,6 +42,13 @@ Points 2 and 9 concern scripts outside the repository.
 | 8 | `awaited_uploads_go_first_...` also compares a grant |
 | 10 | A new dashboard test presses on a disk's cell, waits until a report changes the cell, and releases. `get_attribute` fails for a missing attribute |
 
+Two points of the [eighth review](testers/changed-tests-review-8.md) are applied too. Both make a check stricter.
+
+| Point | Change |
+|---|---|
+| 1 | `pause_and_check_parts` ignores the shards of a replaced attempt only after losses beyond the fault model |
+| 2 | The audit excuses no part that was sent after the deletion of its bucket had been acknowledged |
+
 ## How they were found
 
 Repeating found more than reading. Reading about half of the cluster tests and most of the Python tests found only further set-ups that depended on PutObject's placement.

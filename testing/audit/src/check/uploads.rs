@@ -154,7 +154,7 @@ impl Upload<'_> {
     fn list_attempts(&self, number: u32) -> impl Iterator<Item = (&Call, &str)> {
         self.calls.iter().filter_map(move |&call| match &call.request {
             Request::UploadPart { number: other, body, .. }
-                if *other == number && call.may_have_written_part() =>
+                if *other == number && self.may_have_written_part(call) =>
             {
                 Some((call, body.md5.as_str()))
             }
@@ -242,13 +242,22 @@ impl Upload<'_> {
                 || is_same_upload && is_ending(other) && !is_repeated
         })
     }
-}
 
-impl Call {
     /// A part may learn only after its commits that its upload has ended, or its bucket was deleted.
-    fn may_have_written_part(&self) -> bool {
-        self.get_effect_deadline().is_some()
-            || matches!(self.get_code(), "NoSuchUpload" | "NoSuchBucket")
+    fn may_have_written_part(&self, part: &Call) -> bool {
+        part.get_effect_deadline().is_some()
+            || matches!(part.get_code(), "NoSuchUpload" | "NoSuchBucket")
+                && !self.was_bucket_deleted(part.start)
+    }
+
+    /// A deletion that precedes every call of the upload may be that of an earlier bucket.
+    fn was_bucket_deleted(&self, time: Time) -> bool {
+        self.key_calls.iter().any(|deletion| {
+            deletion.request == Request::DeleteBucket
+                && deletion.is_success()
+                && deletion.end < time
+                && self.calls.iter().any(|call| call.start < deletion.start)
+        })
     }
 }
 

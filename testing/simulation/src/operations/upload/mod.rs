@@ -195,8 +195,10 @@ impl<'a> Upload<'a> {
         let (start, reply) = (Instant::now(), list_parts(self.workload, self.key, self.id).await);
         let Some(listed) = self.accept_result(reply.result)? else { return Ok(()) };
         ensure!(listed.iter().all(|it| it.number as usize <= parts.len()), "a part was never sent");
+        let exceeds_fault_model = *self.set.last_excess_loss.lock() >= Some(self.start);
         for expected in build_part_list(parts).into_iter().filter(|part| !listed.contains(part)) {
             let version = self.acknowledged_versions.borrow().get(&expected.number).copied();
+            let version = version.filter(|_| exceeds_fault_model);
             let shard_count =
                 count_shards(self.set, UploadRef::new(&self.key.name, self.id), &expected, version)
                     .saturating_sub(self.set.find_state_losses(start).len());
@@ -204,10 +206,7 @@ impl<'a> Upload<'a> {
             let is_excused = match actual {
                 None => self.may_have_lost_parts() && shard_count < READ_QUORUM,
                 // Outside the fault model, its files can equal those of an attempt that failed.
-                Some(_) => {
-                    *self.set.last_excess_loss.lock() >= Some(self.start)
-                        && shard_count <= SET_SIZE - READ_QUORUM
-                }
+                Some(_) => exceeds_fault_model && shard_count <= SET_SIZE - READ_QUORUM,
             };
             ensure!(is_excused, "P2: upload {} lists {actual:?}, expected {expected:?}", self.id);
         }
