@@ -317,16 +317,20 @@ impl KeyRecord {
     /// Queues the version that has become current by the deletion of `deleted`, whose copy may be current
     /// at a destination. A lifecycle rule there would otherwise expire the copy of the current version.
     pub(super) fn queue_restored_version(&mut self, deleted: &Version, policy: &WritePolicy) {
-        if deleted.copies.is_empty()
+        // The versions below a marker may have been deleted meanwhile, which queued nothing.
+        let is_marker = deleted.object.is_none();
+        if deleted.copies.is_empty() && !is_marker
             || deleted.replaced.is_some()
             || deleted.find_source_id().is_some()
         {
             return;
         }
         let Some(mut restored) = self.copy_current() else { return };
-        for destination in deleted.copies.keys() {
-            if restored.copies.contains_key(destination) {
-                self.queue_version(&mut restored, destination, CopyReason::Reordering, policy);
+        // The cluster that has sent a replica keeps its own order.
+        let needs_all_destinations = is_marker && restored.find_source_id().is_none();
+        for destination in Vec::from_iter(restored.copies.keys().cloned()) {
+            if needs_all_destinations || deleted.copies.contains_key(&destination) {
+                self.queue_version(&mut restored, &destination, CopyReason::Reordering, policy);
             }
         }
         self.optional.current_copies = restored.copies;

@@ -252,6 +252,21 @@ fn deletion_of_the_current_version_queues_the_previous_one() {
 }
 
 #[test]
+fn deletion_of_a_marker_without_copies_queues_the_version_below_it() {
+    let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
+    let ids = [(); 2].map(|()| put_object(record, policy));
+    ids.iter().for_each(|&id| record_copy(record, &create_result(record, id)));
+    let marker_policy = &create_policy_without_rules();
+    delete_version(record, &DeleteRequest::default(), marker_policy).unwrap();
+    let marker = record.get_current_label().unwrap().get_unique_id();
+    for (id, expected) in [(ids[1], None), (marker, Some(CopyReason::Reordering))] {
+        let request = &DeleteRequest { version: Some(id), ..Default::default() };
+        delete_version(record, request, policy).unwrap();
+        assert_eq!(find_reason(record, ids[0]), expected);
+    }
+}
+
+#[test]
 fn queue_outlasts_its_versions_until_the_holder_of_its_claim_removes_it() {
     let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
     let (id, destination) = (put_object(record, policy), &create_destination());
