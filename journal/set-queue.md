@@ -158,7 +158,10 @@ Release builds with capped disks, on a machine with a load average of 100 to 350
 | The rules of the permits | Fair queueing and one eviction; a gain for each | [Each has a test, and a figure](admission-rules.md) | The shares remain, because each has a gain |
 | `barrow bench` and the model follow the retry quotas | Like real clients | [75 parts against 72 to 79](#the-retry-quotas-of-real-clients), not repeated | |
 
-Uploads of one second are equally new, and a random number orders them. In the one run that printed their ids, all 8 masters were of one second.
+**A fifth run with 118 s, of the final build, failed the 5 newest masters in its first 200 s.** The machine had a load average of 1,500 then, and the set stored only 71% of its limit in the first 100 s, against 85 to 88% otherwise.
+That puts over 150 s in flight, at which the plan gives up uploads. On 8 quiet cores, none failed within 200 s in three runs of the final build, whose figures equal those of two runs of the earlier one.
+
+Uploads of one second are equally new, and a random number orders them. In that fifth run, all 8 masters were of one second.
 
 **`RequestTimeout` at the dense site is still unconfirmed, but has a likely cause.** It hit 0.15% of the attempts in the run with lasting faults, and 86% of those in seconds 20 to 30, and earlier runs show the same
 seconds, with and without a scaled minimum rate. TCP repeats a segment that was dropped at the common start after 12.6 and then 25.4 s, so a body that gets its permit between those times stalls. The kernels' counters of drops would prove it.
