@@ -1,7 +1,7 @@
 # Holders on hard disks, returning disks, and the gain of each rule
 
 This continues [deferred-shards.md](deferred-shards.md). [The write path](../docs/design/write-path.md#awaited-hints) has the resulting rules, and
-the last section has every row of the target.
+[the last section](#every-row-of-the-target) has every row of the target.
 
 ## The headline figure was too high
 
@@ -111,7 +111,43 @@ The deleted timer emptied a slow disk's queue, and the disk then looked idle. It
 Three rules are candidates that we did not delete on one run each. The tolerance is the likeliest: without it, hints filled the slow disk, and it held more masters. But that run never filled the budget, and a cluster that has not
 reached version 5 has no hints, so its slow disks would get nothing. The 13 rules therefore remain, against the aim of 8. The timer was a part of one.
 
+## Where the time goes
+
+One run of `moving-slow` with the release's code, at 75% against a limit of about 88%. Parts took 8.4 s and at most 22 s, and masters 51 s and at most 70 s.
+
+| A second of a disk that never had the fault | ms |
+|---|---|
+| Writing | 725 |
+| Seeks and rotation | 123 |
+| Reading | 0. No shard was rebuilt |
+| Idle | 151 |
+
+The idle time is the loss. Only two disks can defer beside a slow one. In a trace, several Completes came together and awaited up to five disks, all 8 clients were in Complete, and the other disks had
+nothing to write for 6 s. The model of deferred-shards.md gives 82% for this wait on ideal disks, and a hard disk reaches 91 to 94% without a fault, which makes 75 to 77%.
+So this design cannot have both 82% and 11 holders for masters of a minute. Always deferring for older uploads gains 2 or 3 points in that model, and is the next thing to try.
+
 ## Changed tests
 
 `stream_to_a_hanging_disk_ends_soon_after_the_quorum_only_if_it_leaves_a_hint` tested the deleted timer. Its successor asserts that both streams end at the timeout of a minute, which the old test asserted for one.
 No cluster test or simulation changed.
+
+## Every row of the target
+
+Runs are of the release's code unless the row says otherwise. Scaled cases have a budget of 512 shards, and four ran at a time on 8 cores.
+
+| Workload | Target | Runs | Outcome, and what limits a miss |
+|---|---|---|---|
+| `moving-slow` | 82%; 11 or 12 holders | 75%; 1, 9, 10 masters with 9, 10, 11. Earlier builds with the same wait: 78 to 82% in six runs | **Missed.** See the two sections on the wait and on the time |
+| `moving_fault.py` | 88%; 11 or 12; 5 s | 86, 86%; 13 of 16 masters with 11 or 12, and 3 with 10; 8, 8 s. An earlier run had 87%, and one master with 9 | **Missed.** The schedule limits 11 holders to 89%, and the disks [finish 8 s after the last part](lagging-disks.md#holders-at-publication-have-a-limit) |
+| The same with 10,000 parts | The same | Before these changes: 82%; 2, 1, 2, 3 masters with 9 to 12; 20 s. With half of them: 72%; all with 11 or 12; 19 s | **Not validly measured.** Both ran at a load of 200 to 500 on 24 cores, and the release's code was not run |
+| `brief_stalls.py` | 93% | 91, 90, 91%; Complete up to 5 s | **Missed.** One of its 10 good disks stalls for 5 s of every 12, so giving all 10 every shard allows 96%. The rest is not diagnosed |
+| A rolling restart | 88%; 11 or 12; under 2% rebuilt | 89%; the 7 counted masters had 10; 94 shards rebuilt | **Holders missed**, and not diagnosed. The case also has a lasting slow disk, so 11 is the most. An earlier run had 7 with 10 and 4 with 11 |
+| A disk returns after 40 s | 12 holders in 120 s | Between 81 and 105 s, twice | Met |
+| Two absences of 10 minutes | Never below 10; 12 in 600 s | Before these changes: never below 10, and 12 after 530 s | Met. The disk lost 130 s to repair's audits, which are fixed. A run of the release's code was stopped 123 s after the last return |
+| Seed 5095 | 82%; 10 s; none failed | 63, 68, 65%; 17, 19, 24 s; none failed | **Goodput and Complete missed.** The set has 9 good disks or 8, and each returning one is the slowest |
+| 40 new seeds | A median of 94%; none below 80% | 88%; 74, 76, 78 and 79% are below; no master failed | **Missed.** Those four have faults that move or flap. The roofline allows no time for hints |
+| `degraded-peak` | 95% | 95.2, 94.0, 93.8% | **Missed by a point** in the median. Its 32 s include the start and the last Complete, of 2 to 7 s |
+| Rules | 8 | 13 | **Missed.** Three are candidates |
+
+The sweep's median was 91% on 12 other seeds before these changes. We did not run the same seeds on both builds, so the longer wait may have cost some of those 3 points.
+A first run of the 40 seeds met a load of 400 to 1,500 on 24 cores and was stopped after 26. Masters failed in 6 of them, and none was lost. Those seeds had no failure with enough CPU time.

@@ -1,6 +1,7 @@
 # Masters fail under a dead disk that moves
 
-This is only partly fixed.
+No master failed in the last five runs with enough CPU time, but the case still misses its goodput. [awaited-hints.md](../awaited-hints.md#seed-5095) has the
+latest causes and figures; those below are earlier.
 
 **Found by** `barrow bench sweep --seed 5095`.
 
