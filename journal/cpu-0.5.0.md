@@ -167,6 +167,17 @@ of one set. Full lanes would save 0.25 s/GB, but only a site with more sets than
 In three traced runs, all parts that skipped a disk began in one interval of 0.2 s at the start. The first such disk of each still reported its *assumed* rate of one shard per second, while most others had measured theirs.
 That makes 15 to 56 hints, once after the nodes start, and a Complete of that time waits for them. A report does not say that its rate is assumed, and adding that would change a message.
 
+### The release beside 0.4.0
+
+**These runs do not show that the regression is gone.** None had a quiet machine.
+
+| Ingest, MB/s, in alternating runs | 0.4.0 | The release |
+|---|---|---|
+| Zen 5, 6 CPUs. The other runs were aborted for lack of memory | 1,722 | 1,607 |
+| The same with TLS, where the release has a faster cipher | 1,368, 1,545, 1,351 | 1,547, 1,457, 1,628 |
+| Zen 3, 12 CPUs, beside two other clusters. The virtual CPUs waited 403 s for the host in 191 s | 1,727, 2,430, 2,811 | 2,532, 1,789, 2,197 |
+| A new cluster's first 2.4 GB, there, beside one other cluster | 1,793, 1,863, 2,065 | 1,911, 2,027, 1,492 |
+
 ## Single requests, again
 
 [Two runs](../docs/performance/metadata.md) had different worst cases beside MinIO: a GET of an object's only part (2.1 times), and a PUT into a bucket with object lock (2.4 times). Each was faster than MinIO

@@ -69,19 +69,34 @@ With the queue per set. Disks of 20 kB/s, parts of 128 KiB, and 11 clients per s
 Neither grows from 4 to 174 sets, but they are not within 10%: calls rise by 23% from 60 to 174, and that is not diagnosed. A set writes only one part a second here, so timers weigh much.
 Before the queue and at 14 parts a second, a part took 48 register reads, 24 inventories, 17 reads of revocations, 12 streams and 12 markers.
 
+With the release, on 16 shared CPUs, at 80 kB/s. Calls are messages and streams. The marginal cost is that of the parts that a disk of 80 kB/s takes beyond one of 40.
+
+| Nodes x disks | Sets | Calls; marginal | CPU; marginal |
+|---|---|---|---|
+| 12 x 4 | 4 | 67; 61 | 47; 33 ms |
+| 36 x 58 | 174 | 83; 77 | 18; 11 ms |
+
+CPU time falls, probably because a busier node handles more for each wake-up. Calls rise by 25%, which is not diagnosed.
+
 ## Targets
 
 | Row | Target | Measured | Limit, for a miss |
 |---|---|---|---|
-| Ingest beside MinIO, without and with TLS | 2 times | **1.46; 1.7** | TCP, tmpfs, the hashes and the codec [take 2.9 s/GB](cpu-0.5.0.md#where-the-time-goes) on Zen 3, where the goal allows 2.7. Without TLS it is also 4 to 8% slower than 0.4.0 |
-| Reads, without and with TLS | 2 times | **1.5**; 2.0 in two runs and **1.6** in another | Without TLS, those stages take the whole allowance of 1.0 s/GB |
-| One gateway, 16 CPUs over 4 | 3.4 times | **1.9**, with an earlier build | The other nodes and the load [carry at most 4.6 GB/s](cpu-0.5.0.md#one-gateway) on that machine, and the goal needs 5.5 |
-| 60 capped disks: ingest; threads | 95%; under 400 | 100%; 219, and 351 with all disks hung | |
-| Memory bound | 16 GiB, held under stalls | 16 GiB; 6.1 GB with all disks hung | |
-| Calls and CPU time per part, from 4 to 174 sets | Within 10% | **215 to 192 calls; 85 to 33 ms**, before the calls of a part were merged | Neither grows. The [runs above](#cost-per-part) are dominated by timers |
-| An idle node | 30 ms | 29 ms | |
-| One CLI with frames, of a master | 0.5 | **0.44** | [Six durable steps](frames.md#what-stands-in-the-way) with 10 requests in flight |
-| Many clients with frames | 55% | **45%** with 64 in flight; 55 to 58% with 256 | The log and the registers take 30% of a disk with 64 |
+| Ingest beside MinIO | 2 times | **1.6** by the medians; 1.24, 1.31 and 1.69 in the three rotations, on a disturbed machine | TCP, tmpfs, the hashes and the codec [take 2.9 s/GB](cpu-0.5.0.md#where-the-time-goes) on an idle Zen 3, where the goal allows 2.7 |
+| Reads beside MinIO | 2 times | **1.2**; 1.28, 0.95 and 1.51 in those rotations | Those stages take the whole allowance of 1.0 s/GB |
+| Both with TLS | 2 times | **1.97** (1.89 to 2.07) and **1.98** (1.91 to 2.08) | Within the variation of the goal, on CPUs with AVX-512 |
+| Ingest beside 0.4.0 | Not slower | **Not shown.** One cause is removed, for 7% of the CPU time in debug builds. [The release](cpu-0.5.0.md#the-release-beside-040) was slower in 3 of 4 pairs without TLS | No quiet run exists. [Skips at the start](cpu-0.5.0.md#what-remains-of-it) remain |
+| One gateway, 16 CPUs over 4 | 3.4 times | **1.75 and 1.96** | The other nodes and the load used 13 of their 16 CPUs at 3.4 GB/s, and the goal needs 5.9. But the gateway's own cost also [rises](cpu-0.5.0.md#one-gateway), from 2.2 to 3.8 s/GB |
+| 60 capped disks: ingest; threads | 95%; under 400 | 99.7%; 216, and 348 with all disks hung | |
+| Memory bound | 16 GiB, held under stalls | 16 GiB; 6.1 GB with all disks hung, with an earlier build | |
+| Calls per part, from 4 to 174 sets | Within 10% | **67 to 83** | [Not diagnosed](#cost-per-part) |
+| CPU time per part | Within 10% | 47 to 18 ms, so it falls | |
+| An idle node | 30 ms | 25 ms with 3 nodes; **34** with 36, which shared their CPUs with a load | [Timers and their calls](#idle) |
+| One CLI with frames, of a master | 0.5 | **0.45** and 0.50 | [8 cycles with 50 ms of seeks each](frames.md#what-stands-in-the-way), and 10 requests in flight |
+| Many clients with frames | 55% | **47%** with 64 in flight; 61% with 256 | The same cycles, and [XFS's writeback](frames.md#the-fall-is-xfss-writeback) |
 | Memory per object | None | Bounded, **except** for repairs that keep failing, a drain's list, and watches up to the kernel's limit | [What remains](many-objects.md#what-remains) |
-| 560,000 objects on one set | Run, and timed at a tenth too | Status and repair are [flat and linear](many-objects.md#results). **Restart and listing** are timed only at 56,000 | The run's time limit |
-| Every operation beside MinIO | The worst gap fixed | The median takes 0.46 to 0.49 of its time | No gap repeated |
+| 560,000 objects on one set, beside 56,000 | Timed | [Status](many-objects.md#results) 0.03 s in both; listing 73 and 7.8 s; restart 67 and 5.2 s; refill 401 and 39 s | |
+| Defaults follow the hardware | Permits and scrub | [Built](#defaults) | |
+| One table of findings | Status notices removed files | [Built](watches-and-findings.md), with watches up to the kernel's limit | |
+| The roofline, and a profile after each change | | [Computed](cpu-0.5.0.md#where-the-time-goes). The last change has counters, but no profile | |
+| Every operation beside MinIO | The worst gap fixed | The median takes 0.46 to 0.49 of its time, with an earlier build. The admin commands are timed, but **not beside MinIO's** | No gap repeated |

@@ -44,12 +44,13 @@ The simulation runs both bounds with a limit of 1.
 | Peak RSS of that node; of a peer | 486; 428 MB | 379; 232 MB | 499; 372 MB |
 | Refill of a blank disk | 39 s | 39 s | 401 s |
 | Peak RSS of that node | 250 MB | 244 MB | 369 MB |
-| Listing all, with boto3 | 7.4 s | 7.8 s | Not measured |
-| Restart until healthy | 6.2 s | 5.2 s | Not measured |
+| Listing all, with boto3 | 7.4 s | 7.8 s | 73 s |
+| Restart until healthy | 6.2 s | 5.2 s | 67 s |
 | Drain | 44 s | 46 s | Not measured |
 | Watches of a node | 56,257 | 56,257 | 257, after the kernel's limit of 1,048,576 for all 12 |
 
-The run with the listing and the restart reached its time limit of 15 minutes just before them. The refill is from a second run without an outage.
+The refill is from a second run without an outage. The listing and the restart are from a third, with the release and a host that took CPU time. There the restarted node had 136 MB,
+`admin list` and `usage` of 280,000 objects took about 2 s, and the slowest status took 0.33 s.
 560,000 objects take 85 GB, because a shard fills a page and has three inodes with its manifest. A compressed RAM disk was not available.
 
 ## What remains
