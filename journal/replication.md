@@ -140,7 +140,7 @@ The power losses, the outage and the master of 8 GiB ran with the last builds. T
 | A bucket without rules | No added call or fsync | 35.9 register commits per PutObject before and after another bucket got rules. 64 to 68 calls before and 66 after, with background calls |
 | A crash in the middle of a master | At most the parts in flight are sent again | 10 and 60 of 300, and none that the remote had stored |
 | MinIO | The same guarantees | Met, unless [MinIO itself delays a write](late-writes-at-a-remote.md#what-remains). It refuses keys with `.`, `..` or `//`, 2 KiB of metadata and tags that are not ASCII, which stay pending |
-| A restored version is current at the remote | | **Not if its successor was deleted below a marker that is not replicated.** A tester found this after the last change, and it is a [known issue](../docs/known-issues.md) |
+| A restored version is current at the remote | | It was not, if its successor had been deleted below a marker that is not replicated. The deletion of such a marker now queues the version below it, and the worker sends nothing if its copy is already current |
 | A wrong endpoint, key, certificate or bucket; `mc watch` | Refused with the cause | Met in the client tests |
 
 Of the independent test's scripts, three still exit with 1. One has those objects that MinIO refuses, and one changes a lock to `COMPLIANCE` without the right to do so at the remote. The third deletes
