@@ -103,8 +103,9 @@ async fn near_miss_fails_the_check_but_a_node_still_starts() -> Result<()> {
     expect_failure(&cluster, "check", "\"Masters\": matches no bucket").await?;
     cluster.stop_node(LAST_NODE).await?;
     cluster.start_node(LAST_NODE).await?;
-    assert!(cluster.nodes[LAST_NODE].read_log()?.contains("matches no bucket"));
-    Ok(())
+    let node = &cluster.nodes[LAST_NODE];
+    let is_logged = || async { Ok(node.read_log()?.contains("matches no bucket")) };
+    wait_until("the node has logged the near miss", is_logged).await
 }
 
 #[tokio::test]
