@@ -26,6 +26,7 @@ Each test that fails has a cause. This file has those outside the [simulation](s
 | `bucket_survives_the_reset_of_its_home_and_can_be_deleted` | A node found its reserved port in use. The harness had probed the port by listening on it. A process that another test spawns at that moment inherits the socket until its `exec`. This is by elimination: it cannot happen with one process for each test, where we never saw it | Harness: the probe binds without listening, which does not keep a node from binding |
 | `downloads_from_a_stalled_set_time_out_and_use_no_credit_of_their_home` | It failed in 5 of 24 runs after the fix of the stall's age above, and in 0 of 36 before. Five of its six GETs have read credit, and the sixth sometimes gets it when they time out at 25 s. A disk that has been stalled for 10 s refuses new reads, so that GET now ends at 25.5 s with "7 usable disks". Before, the defect let the disks accept it, and it timed out at 40 s in 14 of 36 runs | **The test is changed**, since it required the defect. At most one GET may have exactly that refusal, and the others must still time out. New: all must end within 50 s, the timeout of a shard read, for which the original defect waited |
 | `seed_repeats_exactly` | Its [seed 1016](simulation-0.5.0.md#failing-seeds) failed | See there |
+| `near_miss_fails_the_check_but_a_node_still_starts` | It read the log at once after a start, but another thread writes the log | It waits for the same line. No other test expects a line so soon |
 | All 7 tests with relays, and 6 others | **Not confirmed.** They failed in one run with 32 tests at a time at a load average of 550, whose output was lost. Each has since passed at least 4 times at load averages of 100 to 700. One thread relays all traffic of such a cluster | None |
 
 ## Checks that were restored
