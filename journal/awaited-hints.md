@@ -126,6 +126,19 @@ The idle time is the loss. Only two disks can defer beside a slow one. In a trac
 nothing to write for 6 s. The model of deferred-shards.md gives 82% for this wait on ideal disks, and a hard disk reaches 91 to 94% without a fault, which makes 75 to 77%.
 So this design cannot have both 82% and 11 holders for masters of a minute. Always deferring for older uploads gains 2 or 3 points in that model, and is the next thing to try.
 
+## Stragglers on every disk are a regression
+
+We found this after the last change to the code, because `run.py --profile straggle` had not run since 0.2.0. It is not fixed.
+
+| Build | % of the roofline, by seed | Shards that were committed in groups, of 14,500 |
+|---|---|---|
+| 0.4.0 | 93, 95 | 54 and 33 with seeds 1 and 2 |
+| 8899e1fd, before this file's changes | 62, 94 | 3,292 and 40 |
+| The release | 62 and 55 with seed 1; 88; 50 | 3,684 and 1,298; 187; 3,943 |
+
+Every slow run committed many shards in groups and skipped 700 to 1,500, and no fast run did. So stragglers probably make some of these disks seem to seek. One straggler would then hold up a whole group, and the disk would lag.
+That is a correlation only. The next step is to log the decisions of `SeekDetector` with seed 1.
+
 ## Changed tests
 
 `stream_to_a_hanging_disk_ends_soon_after_the_quorum_only_if_it_leaves_a_hint` tested the deleted timer. Its successor asserts that both streams end at the timeout of a minute, which the old test asserted for one.
@@ -147,6 +160,7 @@ Runs are of the release's code unless the row says otherwise. Scaled cases have 
 | Seed 5095 | 82%; 10 s; none failed | 63, 68, 65%; 17, 19, 24 s; none failed | **Goodput and Complete missed.** The set has 9 good disks or 8, and each returning one is the slowest |
 | 40 new seeds | A median of 94%; none below 80% | 88%; 74, 76, 78 and 79% are below; no master failed | **Missed.** Those four have faults that move or flap. The roofline allows no time for hints |
 | `degraded-peak` | 95% | 95.2, 94.0, 93.8% | **Missed by a point** in the median. Its 32 s include the start and the last Complete, of 2 to 7 s |
+| `straggle`, which the target does not list | No loss against 0.4.0 | 50 to 88% | **A regression**, see above |
 | Rules | 8 | 13 | **Missed.** Three are candidates |
 
 The sweep's median was 91% on 12 other seeds before these changes. We did not run the same seeds on both builds, so the longer wait may have cost some of those 3 points.
