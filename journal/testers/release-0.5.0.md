@@ -2,8 +2,9 @@
 
 This check lists what the brief, the README and the [promises](../../docs/promises.md) claim, and tests that on unchanged release builds, as separate processes.
 It is independent of the code. It ran at 8899e1fd, and again with new seeds at 8a011b75, where the list and the checker were also reviewed.
+Its main runs were [repeated at 510beecb](#after-the-last-fixes), after the last fixes.
 
-**No run lost acknowledged data, or returned wrong data at the first site.** Of seven finds, two are fixed, one did not repeat, and four are open at 8a011b75.
+**No run lost acknowledged data, or returned wrong data at the first site.** Of ten finds, three are fixed, one did not repeat, and six are open at 510beecb.
 Later commits were not tested. All runs shared one machine, which was often overloaded, so their durations are no measurements.
 
 ## Method
@@ -97,7 +98,7 @@ These runs do not count:
 
 Each passes its control run, which omits the trigger. Find 3 had only a comparison with fewer objects.
 
-| | Trigger | Result | Cause | State at 8a011b75 |
+| | Trigger | Result | Cause | State at 510beecb |
 |---|---|---|---|---|
 | 1 | A key is written again a second after its deletion or abort, beside a full set | 507 for about 4% of such writes, although another set had space | The empty key returned to its full home after its placement | Fixed in a77a1e60 |
 | 2 | The mover cannot reach one node that others reach, and a disk or node dies | No spare took over, in 4 of 4 runs | It took that node for silent, and no other node became the mover | Fixed in 9ff5f4fa, except for 5 and 6 |
@@ -105,7 +106,39 @@ Each passes its control run, which omits the trigger. Find 3 had only a comparis
 | 4 | The link between the first two nodes of set 0 is broken during a drain | The target changed every 6 s, and the drain had not ended after 200 s. It takes 30 s otherwise. The same at 8899e1fd | Both nodes are movers, and `advance_drains` replaces a target that it cannot reach without asking a witness | Open, and a known issue |
 | 5 | The mover cannot reach a node without members that has the only spares | No takeover in 100 s, in 2 of 2 runs. Status announces one | Only nodes with members count as silent, so no second mover starts | Open, and a known issue |
 | 6 | The first two movers cannot reach the same node, and another node dies | The same | `MAX_FAILING_COORDINATORS` is 2 | Open, and a known issue |
-| 7 | No fault. A key has two versions and a delete marker that is not replicated. The newer version is deleted, and then the marker | The deleted version stays current at the remote, for 10 of 10 keys, while the restored one is `COMPLETED`. `admin compare --requeue` repairs that. The same at 8899e1fd | `queue_restored_version` acts only if the deleted version was current and had a copy | Open, and a known issue |
+| 7 | No fault. A key has two versions and a delete marker that is not replicated. The newer version is deleted, and then the marker | The deleted version stays current at the remote, for 10 of 10 keys, while the restored one is `COMPLETED`. `admin compare --requeue` repairs that. The same at 8899e1fd | `queue_restored_version` acted only if the deleted version was current and had a copy | Fixed in ddec864a. Finds 8 to 10 are related |
+
+## After the last fixes
+
+The product changed in two commits after 8a011b75. These runs used the release build of 510beecb and the unchanged scripts, and each ran once.
+
+| Script | Result |
+|---|---|
+| `release_faults.py`, seeds 31 and 32 | No violation in 33,142 requests, 81 transient faults and 20 rounds. 6 masters of boto3 failed during the 3 kills of all nodes, which the checker allows |
+| `rolling_upgrade.py` from 330f5a2e, seed 22 with `--down-node` | No violation in 24,254 requests and 43 restarts. No master failed |
+| `restored_version_is_not_current_at_remote.py`, find 7 | The restored version is current at the remote for 5 of 5 keys |
+| `barrow demo` | It passes |
+
+The new `restored_version_cases.py` tries 13 orders of writes and deletions, with 5 keys each and no fault. It ran twice at 510beecb, and once at 8a011b75.
+The fix also holds with two markers, and between sites that replicate to each other. A plain undelete makes no second copy, and no site returns the other's versions.
+
+It has three further finds, each for 10 of 10 keys. No version is lost, and all three are [known issues](../../docs/known-issues.md#another-version-is-current-at-a-remote).
+
+| | Trigger | Result | Control | Cause |
+|---|---|---|---|---|
+| 8 | As find 7, with an object that the rule's tag filter excludes instead of the marker | As find 7. The same at 8a011b75 | The excluded object is deleted first | Only a marker without copies queues the version below it |
+| 9 | As find 7, but the older version is a replica from the remote | The deleted version stays current there, and `admin compare` at the first site reports no difference. The same at 8a011b75 | The marker is deleted first | The fix and the comparison both omit replicas |
+| 10 | A client writes the key at the remote, and then a marker that was not replicated is deleted at the source | The old version is copied again, above the client's object. **New with the fix:** at 8a011b75 that object stays current | No marker | A copy for `Reordering` replaces any current object, also one that is no copy |
+
+The other changes were reviewed by reading only:
+
+| Change | Verdict |
+|---|---|
+| The check of invariants, seed 1016 | Right. No run sends a violating value. Only the first run of a change that continues a round is exempt from the report, and only if it does not commit |
+| `pause_and_check_parts`, and the audit's `may_have_written_part` | Stricter, as the [eighth review](changed-tests-review-8.md) asked |
+| `downloads_from_a_stalled_set_time_out_...` | The old test required a defect. One of six GETs may now get one specific refusal instead of a timeout. All must still get 503, and the limit of 50 s is new |
+| `near_miss_fails_the_check_but_a_node_still_starts`, in e6f80e46 | It waits for the same log line, so it no longer requires that line by the time that the node is up |
+| The probe of ports, and the fix's unit test | No assertion was removed. The new test covers neither a replica nor the worker |
 
 ## Leads
 
