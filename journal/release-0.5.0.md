@@ -22,7 +22,7 @@ This file lists what the release has, what it lacks, and where each piece contin
 
 | Case | Measurement | Lead |
 |---|---|---|
-| The rig's `straggle`: 3% of writes are late on all 12 disks | 50 to 88% in four runs on a busy machine, where 0.2.0 had 96%. The profile had not run since hints were built, and we found this after the last change | The slow runs wrote 1,300 to 3,900 shards in groups, and the quick ones under 200. So we suspect that disks are mistaken for ones that seek, and a late write then delays its whole group |
+| The rig's `straggle`: 3% of writes are late on all 12 disks | **A regression:** 50 to 88% in four runs on a busy machine, against 93 to 95% for 0.4.0. The profile had not run since hints were built, and we found this after the last change | The slow runs wrote 1,300 to 3,900 shards in groups, and the quick ones under 200. So we suspect that disks are mistaken for ones that seek, and a late write then delays its whole group |
 | Another version is current at a remote | Three cases in the [known issues](../docs/known-issues.md). The fix of a fourth caused one of them | `queue_restored_version` infers from the deleted version whether to act. It should compare with the remote after every change of the current version, and spare a client's own object there |
 | `moving-slow` | 75% in a window of 110 s. **The 85 to 88% that we reported earlier came from windows that ended before the hints were delivered** | [awaited-hints.md](awaited-hints.md) |
 | The sweep | A median of 88%, after 91% on other seeds before Complete's wait was lengthened | The two builds have not run the same seeds |
