@@ -85,9 +85,14 @@ The numbers only identify the runs. They do not repeat at another commit.
 | About 741d7327, all with moves | 300 | 2 |
 | About d55b2574 | 351 | 0 |
 | 07bd661f | 1,400 | 1 |
+| About e302393d | 1,362 | 0 |
+| 9ff5f4fa | 506 | 1 |
+| 8a011b75 | 141 | 0 |
+| 310b5708 | 1,651 | 0 |
+| 510beecb | 848 | 0 |
 
 ## Left
 
-- The last 3,051 fresh seeds had 5 failures, and about 1,500 seeds of CI had 2. Each had a new cause, so more are likely.
-  At 1 in 1,000, a change that alters every schedule makes one of CI's seeds fail 4 times in 10. The result is the same on every machine, so run them before a release.
+- The last 4,508 fresh seeds had 1 failure, and one of CI's seeds failed once. Each had a new cause, so more are possible.
+  A change of the code alters every schedule, but the result is the same on every machine, so run CI's seeds before a release.
 - "A null version is replaced between the two reads of a lookup" had 7, 2, 1 and 0 hits in four batches with coverage, and 7 in 1,000 later seeds. It is the mark most likely to make CI run extra seeds.
