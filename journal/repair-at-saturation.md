@@ -95,7 +95,7 @@ fail without their changes, and pass with 7 seeds each. The saved audits have no
 | The refill beside a light load | 40% of a disk in each set | 4 sets at once, the slowest at 88, 88 and 81% of disks capped at 5 MB/s, with the release |
 | The same at the brief's peak, 39% of the disks | | Capped disks, mean of 4 sets: 40, 42 and 47% by rebuilds, and 49, 50 and 52% with hints. Ingest kept 90, 86 and 82%. A modelled hard disk: 98 and 100 MB/s of 200 |
 | The same at saturation | | **Missed:** 10 to 20% by rebuilds, and 16 to 25% net with hints. The disk is useful for 94% of its time, so [the rest is ingest](#the-limit). A modelled hard disk: 23.5 MB/s, with 81% of the ingest |
-| Draining an idle modelled hard disk; at the peak | 175 MB/s; 95% of ingest | 181 MB/s; 100%, in three earlier runs each. Not repeated after the last changes of the scheduler: the one attempt ended for lack of memory |
+| Draining an idle modelled hard disk; at the peak | 175 MB/s; 95% of ingest | 181 MB/s; 100%, in three earlier runs each. The same in one run of 510beecb |
 | A rack is cut off | No spare is used | None in 3 runs with the release, and 0 of 127 masters failed. None at the dense site |
 | All nodes are replaced | No master fails, status exits with 0, the space is usable | 0 of 168 masters failed, 36 of 36 exits with 0, and 4 times the space, in 3 runs with the release. The key of a full set: `key_of_a_full_set_gets_the_space_of_larger_nodes` |
 | One node joins 12 | A new set, one disk of each set per node | 13 sets on 12 nodes each in 3 runs with the release, and 0 of 44 masters failed |

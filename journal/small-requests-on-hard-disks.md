@@ -108,7 +108,7 @@ The runs alternated with 0.4.0, four clusters at a time on a quiet machine, with
 | Scrub, MB/s | 165 | 168.2, 171.5, 171.6 | 170.0 | | Met |
 | Refill at saturation, MB/s | 24 | **16.8**, 33.7, 28.5 | 26.5 | | Met by the median. The low run had groups of 10 shards and 6% idle time, and is not traced |
 | Ingest beside it | 78 | 83.2, 78.2, 81.7 | **76.5** | | Met on SATA. In the one run on SAS the disks wrote for 79.7% |
-| Refill at the peak, MB/s | 80 | 83.1, **73.6, 56.7** | **49.1** | | **Not shown.** See below |
+| Refill at the peak, MB/s | 80 | 88.4, 90.7, 99.5 | | | Met on SATA, with 510beecb. See below |
 | Slowest Create, full speed | 2 s | 1.3 | 1.3 | | Met, in one run each |
 | Slowest Complete | 2 s | 1.8 | **4.5** | | **Missed on SAS** by at least one master. See below |
 | Slowest first byte | 1 s | 0.3 | 0.4 | | Met, in one run each |
@@ -133,10 +133,10 @@ Milliseconds of a disk's second on SATA, as the median of three runs:
 
 ## What stands in the way
 
-1. **The refill at the peak was measured badly.** To save time, the window began 10 s after the replacement instead of 20. Ingest in the four windows was 40, 44, 48 and 53% instead of 39%, and the refill fell in that order.
-   We suspect the parts that were still queued from the saturated warm-up, and did not repeat it with the default delay. So a regression is not excluded.
+1. **The refill at the peak was first measured badly**, as 83, 74 and 57 MB/s, and 49 on SAS. To save time, the window began 10 s after the replacement instead of 20. Ingest in the four windows was 40, 44, 48 and 53% instead of 39%, and the refill fell in that order.
+   We suspect the parts that were still queued from the saturated warm-up. The runs in the table have the default delay, and their ingest was 38 to 39%. SAS was not repeated.
 2. **A Complete that waits for a twelfth holder can still take seconds.** At half speed, the slowest took 1.0 to 3.0 s in 10 of the 12 runs of `healthy` and `aged`, and 7.1 and 7.9 s in two on SAS. Both of those had hints,
    one of them 171. We did not trace them, nor the 4.5 s at full speed. Complete waits up to 10 s by design, because 12 holders come first.
 3. **Three more runs of the probes and one of Ceph are void.** The host took over 2,000 CPU seconds from the machine meanwhile, and the disks idled for 30 to 41% of their time. Their slowest Completes took 6 to 10 s.
 4. **Frequent small requests cost throughput.** Beside four probers, groups had 10 shards and ingest was 85 and 87%.
-5. Drains, the cold start and aged scrub (148 MB/s) were not repeated after these changes.
+5. The cold start and aged scrub (148 MB/s) were not repeated after these changes.
