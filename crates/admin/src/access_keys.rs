@@ -9,7 +9,6 @@ use barrow_gateway::{Gateway, KeyCreationError, KeyRequest};
 use barrow_protocol::records::{AccessKeyRecord, ExpiryState, KeyDefinition};
 use barrow_s3::{ErrorCode, Result};
 use barrow_types::Timestamp;
-use barrow_types::version::Feature;
 use http::Method;
 use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
@@ -113,7 +112,6 @@ impl AdminApi {
     pub(crate) async fn create_key(&self, call: CreateKey, signer_id: &str) -> Result<NewKey> {
         call.validate_arguments()
             .map_err(|reason| ErrorCode::InvalidArgument.with_message(reason))?;
-        self.require_feature(Feature::CREATED_KEYS).await?;
         let CreateKey { key_id: id, buckets, lifetime } = call;
         if self.node.administration.is_key_configured(&id).await {
             return Err(

@@ -25,7 +25,7 @@ use barrow_node::Node;
 use barrow_protocol::messages;
 use barrow_protocol::reports::Inspection;
 use barrow_set_client::CallError;
-use barrow_types::version::{Feature, NEWEST_VERSION};
+use barrow_types::version::NEWEST_VERSION;
 use barrow_types::{DiskId, NodeId, UploadId};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -248,18 +248,6 @@ impl AdminApi {
         }
     }
 
-    /// Fails during an upgrade, and names a node that has not finished it.
-    async fn require_feature(&self, feature: Feature) -> Result<()> {
-        let cluster = &self.node.cluster;
-        if cluster.versions.has_feature(feature) {
-            return Ok(());
-        }
-        cluster.raise_version_on_all_nodes().await.map_err(|error| {
-            let message = format!("this command needs the current release on every node: {error}");
-            ErrorCode::ServiceUnavailable.with_message(message)
-        })
-    }
-
     /// Omits the series of disks whose members have moved, which are not a number.
     fn render_metrics(&self) -> String {
         self.metrics
@@ -317,10 +305,6 @@ impl AdminApi {
             return Err(ErrorCode::AccessDenied.with_message(message));
         }
         let disk = self.find_disk(call.disk)?;
-        if call.errno.is_some() && !self.node.cluster.versions.has_feature(Feature::FAULT_ERRNO) {
-            let message = "--errno needs the current release on every node.";
-            return Err(ErrorCode::InvalidRequest.with_message(message));
-        }
         let failures = self.node.administration.change_faults(disk, call.change, call.errno).await;
         Ok(self.describe_failures(failures))
     }

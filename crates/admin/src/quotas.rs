@@ -6,7 +6,6 @@ use barrow_gateway::{ListEntry, ListRequest};
 use barrow_protocol::StoreError;
 use barrow_protocol::usage::Usage;
 use barrow_s3::{ErrorCode, Result, check_bucket_name};
-use barrow_types::version::Feature;
 use http::Method;
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +59,6 @@ impl AdminApi {
 
     pub(crate) async fn set_quota(&self, SetQuota { bucket, quota_bytes }: SetQuota) -> Result<()> {
         check_bucket_name(&bucket).or(Err(StoreError::NoSuchBucket))?;
-        self.require_feature(Feature::QUOTAS).await?;
         Ok(self.node.gateway.set_bucket_quota(&bucket, quota_bytes).await?)
     }
 

@@ -19,7 +19,6 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::{ListQuotaReports, ReportQuotaUsage};
 use barrow_protocol::usage::QuotaUsage;
 use barrow_set_client::Cluster;
-use barrow_types::version::Feature;
 use barrow_types::{SetId, Timestamp};
 use futures::future::join_all;
 use metrics::gauge;
@@ -182,8 +181,7 @@ impl Gateway {
     pub fn is_within_quota(&self, bucket: &str) -> bool {
         let state = self.quotas.state.lock();
         if state.find_latest_report().is_none() {
-            return !self.cluster.versions.has_feature(Feature::QUOTAS)
-                || self.known_buckets.lacks_quota(bucket, REPORT_LIFETIME);
+            return self.known_buckets.lacks_quota(bucket, REPORT_LIFETIME);
         }
         let is_within = |it: QuotaUsage| {
             !it.is_exceeded()

@@ -10,7 +10,6 @@ use barrow_placement::{Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AnnounceExpansions, ProbeAddedNodes};
 use barrow_replica::NodeHandler;
-use barrow_types::version::Feature;
 use barrow_types::{NodeId, SET_SIZE, SetId};
 use futures::TryFutureExt;
 use futures::future::try_join_all;
@@ -34,8 +33,6 @@ enum JoinError {
     EarlierExpansion(ExpansionNumber),
     #[error("`barrow admin create-sets` has taken the number of expansion {0}")]
     CreatedSet(ExpansionNumber),
-    #[error("nodes with only spares can join once the upgrade of the cluster has finished")]
-    UpgradeUnfinished,
     #[error("{caller} cannot reach {cause}")]
     Unreachable { caller: String, cause: String },
 }
@@ -89,10 +86,6 @@ impl Node {
         let first_node = self.get_first_node(expansion);
         let first_index =
             list_sets().partition_point(|set| cluster.map.get_members(set.id)[0].node < first_node);
-        if first_index == list_sets().len() && !cluster.versions.has_feature(Feature::MEMBER_MOVES)
-        {
-            return Err(JoinError::UpgradeUnfinished);
-        }
         let is_listed = cluster.list_expansions().len() >= number as usize;
         if !is_listed && cluster.get_membership().has_all_members(SetId(first_index as u32)) {
             // After a reset of the deciding set, only the moves show that the number is taken.

@@ -7,7 +7,6 @@ use barrow_protocol::messages::{ExchangeMembership, SurveyNode};
 use barrow_protocol::reports::{JsonReport, NodeStatus};
 use barrow_replica::NodeHandler;
 use barrow_set_client::Cluster;
-use barrow_types::version::Feature;
 use barrow_types::{Membership, NodeId};
 use tokio::time::sleep;
 
@@ -22,16 +21,12 @@ const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
 /// that the map still lacks must ask, because no other node calls it.
 pub(crate) async fn gossip_membership(cluster: Arc<Cluster>) {
     let worker = cluster.workers.register_worker("membership");
-    if cluster.versions.has_feature(Feature::MEMBER_MOVES) {
-        worker.track_step(cluster.announce_membership()).await;
-    }
+    worker.track_step(cluster.announce_membership()).await;
     loop {
         worker.record_success();
         sleep(GOSSIP_INTERVAL).await;
         let is_unlisted = cluster.get_map().epoch < cluster.map.epoch;
-        if !cluster.get_membership().is_empty()
-            || (is_unlisted && cluster.versions.has_feature(Feature::MEMBER_MOVES))
-        {
+        if !cluster.get_membership().is_empty() || is_unlisted {
             let node_count = cluster.get_largest_map().list_nodes().len() as u64;
             let peer = NodeId((cluster.environment.generate_u64() % node_count) as u32);
             // Status reports unreachable nodes.

@@ -14,7 +14,6 @@ use barrow_protocol::envelope::{
     CombinedCalls, Envelope, MemberAddress, Rejection, Response, encode_request,
 };
 use barrow_types::encoding::decode_value;
-use barrow_types::version::Feature;
 use barrow_types::{MemberSet, NodeId, READ_QUORUM, SET_SIZE};
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -72,7 +71,7 @@ impl SetClient {
     /// Runs `step`. The calls that it makes before it first waits must be reads that end at a quorum.
     /// Those to one disk share a message, which is answered when the slowest of them is.
     pub async fn combine_calls<F: Future>(&self, step: F) -> F::Output {
-        let (mut step, mut is_combining) = (pin!(step), self.has_feature(Feature::COMBINED_CALLS));
+        let (mut step, mut is_combining) = (pin!(step), true);
         poll_fn(|context| {
             if !take(&mut is_combining) {
                 return step.as_mut().poll(context);

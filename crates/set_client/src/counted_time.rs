@@ -15,7 +15,6 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReadCountedTime;
 use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
 use barrow_runtime::{Environment, Stopwatch};
-use barrow_types::version::Feature;
 use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
 use tokio::time::{Instant, sleep};
 
@@ -149,7 +148,7 @@ impl SetClient {
         } else {
             // A member counts only once the register has the last outage, so that is read again.
             match self.poll_member_counts().await {
-                None if self.has_optional_fields() && !self.has_counted_time() => {
+                None if !self.has_counted_time() => {
                     mark_rare_branch!("a set continues its count after an outage");
                     let wall_time = self.read_clock().await?;
                     (self.change_counted_time(|it| it.record_outage(wall_time)).await, None)
@@ -186,16 +185,11 @@ impl SetClient {
         self.get_counted_time()
     }
 
-    fn has_optional_fields(&self) -> bool {
-        self.has_feature(Feature::OPTIONAL_FIELDS)
-    }
-
     /// Continues the count of `source`, unless the set has a counted time already.
     pub async fn start_counted_time(&self, source: ClockRecord) -> Result<(), StoreError> {
-        let optional = if self.has_optional_fields() { source.optional } else { <_>::default() };
         let start = |record: &mut ClockRecord| {
             if record.generation == 0 {
-                *record = ClockRecord { generation: 1, time: source.time, optional };
+                *record = ClockRecord { generation: 1, ..source };
             }
         };
         let start_lock = self.clock.lock().start_lock.clone();
@@ -245,12 +239,7 @@ impl SetClient {
         let confirm_time = |record: &mut ClockRecord| {
             let elapsed = age.get_elapsed_time();
             let [earlier, later] = [earlier, later].map(|time| time.add_duration(elapsed));
-            // A node without the optional fields could not read them.
-            let previous_fields = record.optional;
             record.confirm_time(earlier, later);
-            if !self.has_optional_fields() {
-                record.optional = previous_fields;
-            }
         };
         self.change_counted_time(confirm_time).await?;
         // After this, no node relies on an earlier read of the register.

@@ -13,8 +13,8 @@ use tokio::sync::watch;
 
 /// The version of the previous release. This program reads the stored data of all earlier versions,
 /// but neither writes those formats nor connects to their programs.
-pub const OLDEST_VERSION: u16 = 4;
-pub const NEWEST_VERSION: u16 = 5;
+pub const OLDEST_VERSION: u16 = 5;
+pub const NEWEST_VERSION: u16 = 6;
 
 /// A message, stored format or rule that the programs of [`OLDEST_VERSION`] do not understand.
 ///
@@ -26,34 +26,7 @@ pub struct Feature {
 }
 
 impl Feature {
-    /// A bucket's record stores the order of its requests, instead of the record of its empty key.
-    pub const BUCKET_SIGNING_ORDER: Self = Self { first_version: 5 };
-    /// Every part stores its CRC-64/NVME, beside any checksum of its client.
-    pub const PART_CRC64: Self = Self { first_version: 5 };
-    /// A bucket may have a quota, whose usage its sets report to every node.
-    pub const QUOTAS: Self = Self { first_version: 5 };
-    /// Access keys may be cluster records.
-    pub const CREATED_KEYS: Self = Self { first_version: 5 };
-    /// Gateways keep the shards that a disk misses, and deliver them later.
-    pub const HINTS: Self = Self { first_version: 5 };
-    /// A record or part may have [optional fields](crate::optional_fields).
-    pub const OPTIONAL_FIELDS: Self = Self { first_version: 5 };
-    /// No node merges old records into live keys, and only admin keys can use the export bucket.
-    pub const SALVAGE_EXPORT: Self = Self { first_version: 5 };
-    /// A bucket may have notification and replication rules, and a key's record an outbox.
-    pub const DELIVERY: Self = Self { first_version: 5 };
-    /// A disk stores its findings in one file.
-    pub const FINDINGS_FILE: Self = Self { first_version: 5 };
-    /// A disk's list of missing holders may omit objects, which one reserved entry stands for.
-    pub const OMITTED_OBJECTS: Self = Self { first_version: 5 };
-    /// The message that selects the errno of injected faults.
-    pub const FAULT_ERRNO: Self = Self { first_version: 5 };
-    /// An idle disk measures its speed for placement.
-    pub const SPEED_PROBE: Self = Self { first_version: 5 };
-    /// One message may carry several calls to a disk.
-    pub const COMBINED_CALLS: Self = Self { first_version: 5 };
-    /// A member may move to another disk, which gives labels, addresses and start numbers an epoch.
-    pub const MEMBER_MOVES: Self = Self { first_version: 5 };
+    // Each feature is a documented constant: `pub const NAME: Self = Self { first_version: 6 };`
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.
@@ -187,11 +160,12 @@ mod tests {
 
     #[test]
     fn feature_needs_the_write_version() {
+        let feature = Feature { first_version: NEWEST_VERSION };
         let versions = NodeVersions::default();
         versions.merge_version(ClusterVersion { write: OLDEST_VERSION, ..RAISED }).unwrap();
-        assert!(!versions.has_feature(Feature::OPTIONAL_FIELDS));
+        assert!(!versions.has_feature(feature));
         versions.merge_version(RAISED).unwrap();
-        assert!(versions.has_feature(Feature::OPTIONAL_FIELDS));
+        assert!(versions.has_feature(feature));
     }
 
     #[test]

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use barrow_consensus::{Ballot, Proposal, Request, StartVector, Vote};
 use barrow_types::RegisterId;
-use barrow_types::version::{ClusterVersion, NEWEST_VERSION};
 use futures::FutureExt;
 
 use super::fixture::*;
@@ -220,36 +219,31 @@ async fn read_that_fails_after_its_caller_has_left_is_recorded() {
 }
 
 #[tokio::test]
-async fn findings_of_the_previous_release_move_into_one_file_with_the_cluster_version() {
+async fn findings_of_earlier_releases_move_into_one_file() {
     let mut fixture = Fixture::new().await;
-    let list_files = |fixture: &Fixture| {
-        let names = ["damage", "failed-reads", "undecodable", "findings"];
-        names.map(|name| fixture.root.path().join(name).exists())
-    };
-    let newest = ClusterVersion { required: NEWEST_VERSION, write: NEWEST_VERSION };
-    let steps = [
-        (ClusterVersion::OLDEST, [true, true, true, false]),
-        (newest, [false, false, false, true]),
-    ];
-    for (number, (version, expected_files)) in (1..).zip(steps) {
-        fixture.disk.update_label(version, Default::default()).await.unwrap();
-        let part = fixture.commit_part(number, 0, 800).await.unwrap();
-        fixture.disk.add_failed_read(FailedRead { upload: UPLOAD, shard: Some(part.clone()) });
-        fixture.disk.set_part_undecodable(UPLOAD, part, true);
-        fixture.disk.set_damaged_objects([UPLOAD.register].into());
-        fixture.disk.store_findings().await.unwrap();
-        let expected = fixture.disk.select_findings(Clone::clone);
-        fixture.reopen_disk().await;
-        assert_eq!(fixture.disk.select_findings(Clone::clone), expected);
-        assert_eq!(expected.failed_reads.len(), usize::from(number));
-        assert_eq!(list_files(&fixture), expected_files);
+    let part = fixture.commit_part(1, 0, 800).await.unwrap();
+    fixture.disk.add_failed_read(FailedRead { upload: UPLOAD, shard: Some(part.clone()) });
+    fixture.disk.set_part_undecodable(UPLOAD, part, true);
+    fixture.disk.set_damaged_objects([UPLOAD.register].into());
+    let expected = fixture.disk.select_findings(Clone::clone);
+    let old_files = expected.encode_old_files();
+    for (name, contents) in &old_files {
+        fs::write(fixture.root.path().join(name), contents).unwrap();
     }
+    fixture.reopen_disk().await;
+    assert_eq!(fixture.disk.select_findings(Clone::clone), expected);
+
+    fixture.disk.set_damaged_objects([].into());
+    fixture.disk.store_findings().await.unwrap();
+    let expected = fixture.disk.select_findings(Clone::clone);
+    fixture.reopen_disk().await;
+    assert_eq!(fixture.disk.select_findings(Clone::clone), expected);
+    assert!(old_files.iter().all(|(name, _)| !fixture.root.path().join(name).exists()));
 }
 
 #[tokio::test]
 async fn shard_whose_audit_failed_awaits_its_check_across_openings() {
     let mut fixture = Fixture::new().await;
-    let version = ClusterVersion { required: NEWEST_VERSION, write: NEWEST_VERSION };
     let part = fixture.commit_part(1, 0, 800).await.unwrap();
     let path = fixture.root.path().join(UploadFile::Shard(part.clone()).get_path(UPLOAD));
     fs::remove_file(&path).and_then(|()| symlink(&path, &path)).unwrap();
@@ -257,7 +251,6 @@ async fn shard_whose_audit_failed_awaits_its_check_across_openings() {
 
     let read = FailedRead { upload: UPLOAD, shard: Some(part) };
     for expected in [Some([read.clone()].into()), None] {
-        fixture.disk.update_label(version, Default::default()).await.unwrap();
         fixture.disk.store_failed_reads().await.unwrap();
         fixture.reopen_disk().await;
         assert_eq!(fixture.disk.wait_for_failed_reads().now_or_never(), expected);

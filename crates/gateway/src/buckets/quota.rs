@@ -10,7 +10,7 @@ use crate::state::Gateway;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Gateway {
-    /// After success, every set has the quota. Needs a cluster that has `Feature::QUOTAS`.
+    /// After success, every set has the quota.
     pub async fn set_bucket_quota(
         &self,
         name: &str,

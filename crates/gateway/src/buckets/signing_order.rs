@@ -1,14 +1,10 @@
 //! Refuses a delayed change of a bucket in the swap that would begin it.
 //!
-//! Release 0.4.0 keeps a bucket's [`SigningOrder`] in the record of the bucket's empty key, which no
-//! object can have. Every node uses that record until the upgrade has finished. The next change then
-//! copies the order into the bucket's own record.
+//! Release 0.4.0 kept a bucket's [`SigningOrder`] in the record of the bucket's empty key, which no
+//! object can have. The next change of such a bucket copies the order into the bucket's own record.
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{
-    BucketRecord, BucketSignature, Invocation, KeyRecord, SigningOrder,
-};
-use barrow_types::version::Feature;
+use barrow_protocol::records::{BucketRecord, BucketSignature, Invocation, SigningOrder};
 use barrow_types::{ObjectKey, RegisterId};
 
 use super::LocatedBucket;
@@ -42,16 +38,9 @@ impl LocatedBucket<'_> {
             }
         };
         let Some(signature) = signature else { return self.change_home(change_if_current).await };
-        let can_store_order =
-            self.gateway.cluster.versions.has_feature(Feature::BUCKET_SIGNING_ORDER);
         let initial_order = match record.get_signing_order() {
             Some(order) => order.clone(),
-            None if can_store_order => self.read_order_of_empty_key(record).await?,
-            None => {
-                // A later change has either passed this check already, or invalidates `record`.
-                self.check_order_on_empty_key(signature).await?;
-                return self.change_home(change_if_current).await;
-            }
+            None => self.read_order_of_empty_key(record).await?,
         };
         let apply = |stored: &mut BucketRecord| {
             let result = stored.apply_in_order(signature, &initial_order, change_if_current);
@@ -70,22 +59,5 @@ impl LocatedBucket<'_> {
         }
         let (_, key_record) = self.gateway.locate_key(&ObjectKey::new(&self.name, "")).await?;
         Ok(key_record.get_signing_order().clone())
-    }
-
-    async fn check_order_on_empty_key(
-        &self,
-        signature: &BucketSignature,
-    ) -> Result<(), StoreError> {
-        let check = |record: &mut KeyRecord| {
-            record.apply_in_order(Some(&signature.request), &signature.change_digest, |_| Ok(()))
-        };
-        let key = ObjectKey::new(&self.name, "");
-        Ok(match self.gateway.change_key_idempotently(&key, check).await {
-            // A full set must still accept the rule that frees its space.
-            Err(StoreError::StorageFull { .. }) => {
-                check(&mut self.gateway.locate_key(&key).await?.1)
-            }
-            result => result?.1,
-        }?)
     }
 }

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::encryption::encrypt_secret;
 use crate::state::Gateway;
 
-/// The caller has validated the id and the rights, and the cluster has `Feature::CREATED_KEYS`.
+/// The caller has validated the id and the rights.
 pub struct KeyRequest {
     pub id: String,
     pub secret: Secret,

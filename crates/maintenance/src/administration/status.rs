@@ -49,7 +49,7 @@ impl Administration {
         }
         // An operator may remove the added nodes that the status omits, and the disks that it shows
         // as drained.
-        let settlement = self.cluster.settle_expansions().and_then(|()| self.refresh_moves());
+        let settlement = self.cluster.settle_expansions().and_then(|()| self.read_move_record());
         let Ok(record) = settlement.await else {
             return ClusterStatus { health: status.health.max(Health::Unknown), ..status };
         };

@@ -22,8 +22,6 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MoveError {
-    #[error("members can move only once every node runs release 0.5.0 or later")]
-    UpgradeUnfinished,
     #[error("nothing was drained, because {}", reasons.join("; "))]
     Refused { reasons: Vec<String> },
     #[error("nothing was removed, because {}", reasons.join("; "))]
@@ -56,7 +54,6 @@ impl DrainSelection {
 impl Administration {
     /// Once this returns with `is_suspended`, only an operator's drain moves a member.
     pub async fn suspend_moves(&self, is_suspended: bool) -> Result<(), MoveError> {
-        self.check_move_feature().await?;
         self.change_move_record(|record| record.is_suspended = is_suspended).await?;
         Ok(())
     }
@@ -85,7 +82,6 @@ impl Administration {
         &self,
         create_plan: impl Fn(&Survey, &[NodeStatus]) -> Result<MoveRecord, MoveError>,
     ) -> Result<(), MoveError> {
-        self.check_move_feature().await?;
         let mut retry = Retry::new(&self.cluster.environment, "planning moves", PLANNING_TIMEOUT);
         loop {
             let (survey, statuses) = self.take_survey().await?;
@@ -142,7 +138,6 @@ impl Administration {
 
     /// Ends the drains of `selection` that are not committed, and lets its nodes take members again.
     pub async fn cancel_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
-        self.check_move_feature().await?;
         let cancel = |record: &mut MoveRecord| {
             record.drains.retain(|&source, _| !selection.contains_disk(source));
             let MoveRecord { drained_nodes, removed_nodes, .. } = record;
@@ -151,10 +146,6 @@ impl Administration {
         };
         self.change_move_record(cancel).await?;
         Ok(())
-    }
-
-    pub(super) async fn check_move_feature(&self) -> Result<(), MoveError> {
-        self.can_move_members().await?.then_some(()).ok_or(MoveError::UpgradeUnfinished)
     }
 }
 

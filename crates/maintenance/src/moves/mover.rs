@@ -15,7 +15,6 @@ use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::SurveyNode;
 use barrow_protocol::records::PlannedMove;
 use barrow_protocol::reports::{DiskStatus, NodeStatus};
-use barrow_types::version::Feature;
 use barrow_types::{DiskId, MoveCause, MoveEpoch, Role, SET_SIZE, mark_rare_branch};
 use futures::future::join_all;
 use metrics::gauge;
@@ -299,9 +298,7 @@ impl Administration {
         let mut timers = Timers::default();
         loop {
             sleep(interval).await;
-            if cluster.versions.has_feature(Feature::MEMBER_MOVES)
-                && worker.track_step(self.is_mover(&worker)).await
-            {
+            if worker.track_step(self.is_mover(&worker)).await {
                 worker.track_run(self.run_mover_pass(&mut timers, delay, interval)).await;
             } else {
                 timers = Timers::default();

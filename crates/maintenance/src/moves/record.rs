@@ -40,7 +40,7 @@ pub(super) fn select_voters(set_count: usize) -> (&'static [SetId], usize) {
 
 impl Administration {
     /// Returns a durable value that has every change from before the call, and adopts it.
-    pub(super) async fn read_move_record(&self) -> Result<MoveRecord, StoreError> {
+    pub(crate) async fn read_move_record(&self) -> Result<MoveRecord, StoreError> {
         let known = self.cluster.get_membership();
         let record = match self.locate_record().await? {
             Location::Shared(voters) => self.read_shared_record(&voters).await?,

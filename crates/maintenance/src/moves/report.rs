@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_placement::{ClusterMap, Fit};
-use barrow_protocol::StoreError;
 use barrow_protocol::records::{MoveRecord, PlannedMove, SetRequest};
 use barrow_protocol::reports::{
     Departure, DrainStatus, Health, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
-use barrow_types::version::Feature;
 use barrow_types::{Membership, Move, READ_QUORUM, SetId, WRITE_QUORUM};
 use tokio::time::timeout;
 
@@ -25,27 +23,9 @@ use crate::administration::Administration;
 const REPORT_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Administration {
-    /// Learns of every move that was committed before the call, and returns the record.
-    pub(crate) async fn refresh_moves(&self) -> Result<MoveRecord, StoreError> {
-        match self.can_move_members().await? {
-            true => self.read_move_record().await,
-            false => Ok(MoveRecord::default()),
-        }
-    }
-
-    /// Returns whether the cluster version permits moves.
-    pub(super) async fn can_move_members(&self) -> Result<bool, StoreError> {
-        let has_feature = || self.cluster.versions.has_feature(Feature::MEMBER_MOVES);
-        if !has_feature() {
-            // A node that has just started learns the version from its labels and its peers.
-            self.cluster.refresh_map().await?;
-        }
-        Ok(has_feature())
-    }
-
-    /// Like [`Self::refresh_moves`]. Returns `None` if the sets with the record do not answer in time.
+    /// Like [`Self::read_move_record`]. Returns `None` if the sets with the record do not answer in time.
     pub async fn attempt_move_refresh(&self) -> Option<MoveRecord> {
-        timeout(REPORT_READ_TIMEOUT, self.refresh_moves()).await.ok()?.ok()
+        timeout(REPORT_READ_TIMEOUT, self.read_move_record()).await.ok()?.ok()
     }
 
     /// Also counts the configured disks of nodes that do not answer, which are no use as spares.

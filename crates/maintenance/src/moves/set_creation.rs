@@ -67,7 +67,6 @@ impl Administration {
         kept_spare_count: usize,
         is_dry_run: bool,
     ) -> Result<SetCreationPlan, MoveError> {
-        self.check_move_feature().await?;
         let mut retry = Retry::new(&self.cluster.environment, "planning sets", PLANNING_TIMEOUT);
         loop {
             let (survey, _) = &self.take_survey().await?;
@@ -96,7 +95,6 @@ impl Administration {
 
     /// Ends the request for sets, and its drains. A set whose disks are reserved is still formed.
     pub async fn cancel_set_request(&self) -> Result<(), MoveError> {
-        self.check_move_feature().await?;
         let cancel = |record: &mut MoveRecord| {
             record.set_request.set_count = record.reserved_set.iter().len();
             record.drains.retain(|_, drain| drain.cause != MoveCause::NewSet);

@@ -11,7 +11,6 @@ use std::time::Duration;
 use barrow_disk::{DiskResult, IoClass};
 use barrow_protocol::records::{FileRetention, HeldObject};
 use barrow_set_client::Worker;
-use barrow_types::version::Feature;
 use barrow_types::{MemberSet, ObjectData, PartInfo, READ_QUORUM, RegisterId, UploadRef};
 use tokio::time::{sleep, timeout};
 
@@ -214,7 +213,6 @@ async fn check_object(
         lacking,
         needs_repair: !is_holder,
         is_damaged: is_recorded && !is_holder,
-        may_be_omitted: replica.set.has_feature(Feature::OMITTED_OBJECTS),
     };
     Ok((!lacking.is_empty()).then_some(result))
 }

@@ -65,8 +65,6 @@ pub struct CheckResult {
     pub needs_repair: bool,
     /// Whether the register records this disk as a holder, but its files failed the check.
     pub is_damaged: bool,
-    /// Whether every node understands a list that omits objects.
-    pub may_be_omitted: bool,
 }
 
 impl CheckResult {
@@ -183,7 +181,7 @@ impl RepairQueueState {
     }
 
     fn try_omit(&mut self, result: &CheckResult) -> bool {
-        result.may_be_omitted && !result.needs_repair && self.omissions.try_omit(result.lacking)
+        !result.needs_repair && self.omissions.try_omit(result.lacking)
     }
 
     fn invalidate_entries(&mut self) {

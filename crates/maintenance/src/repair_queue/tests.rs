@@ -30,7 +30,6 @@ fn record_missing_holder(queue: &RepairQueue, number: u64, is_damaged: bool) -> 
         lacking: MemberSet::from_iter([11]),
         needs_repair: true,
         is_damaged,
-        may_be_omitted: true,
     };
     queue.record_check_result(REGISTER, Check::Record, Some(result));
     queue.list_missing_holders(None, 1)[0].1.is_overdue
@@ -89,7 +88,6 @@ fn record_object(queue: &RepairQueue, index: usize, lacking: &[usize]) {
         lacking: lacking.iter().copied().collect(),
         needs_repair: lacking.contains(&0),
         is_damaged: false,
-        may_be_omitted: true,
     });
     queue.record_check_result(register, Check::Record, result);
 }

@@ -23,7 +23,6 @@ use barrow_protocol::records::{
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::{Body, BodyError, DecodedBody, PartRequest};
-use barrow_types::version::Feature;
 use barrow_types::{
     ObjectAttributes, ObjectData, ObjectInfo, ObjectKey, PartInfo, RegisterId, Retention,
     RetentionMode, UploadId,
@@ -33,12 +32,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
-use super::RetirementError;
 use super::files::{FileSearch, ObjectFiles, copy_parts_until};
 use super::old_files::OldFiles;
 use super::old_set::RecordSource;
 use super::salvage::{Progress, SalvageState, Step};
-use crate::administration::Administration;
 
 /// The owner of the export bucket, and the creator of its uploads.
 const CREATOR: &str = "salvage";
@@ -60,17 +57,6 @@ pub struct ExportIndexEntry {
     pub size: u64,
     #[serde(flatten)]
     pub source: RecordSource,
-}
-
-impl Administration {
-    /// Fails while a node may run a release that merges old records into keys, and that gives any
-    /// access key its rights in the export bucket.
-    pub(super) async fn require_export_version(&self) -> Result<(), RetirementError> {
-        if !self.cluster.versions.has_feature(Feature::SALVAGE_EXPORT) {
-            self.cluster.raise_version_on_all_nodes().await?;
-        }
-        Ok(())
-    }
 }
 
 /// The export of one version.

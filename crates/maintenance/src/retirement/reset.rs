@@ -11,7 +11,7 @@ use std::time::Duration;
 use barrow_gateway::Gateway;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume, ResetAttempt, ResetPlan};
-use barrow_set_client::{Retry, SetClient, UpgradeError};
+use barrow_set_client::{Retry, SetClient};
 use barrow_types::{Retirements, SetGeneration, SetId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -104,11 +104,6 @@ impl Administration {
             }
         }
 
-        match self.require_export_version().await {
-            // All programs are new. The disks of a retired set stay closed until they are formatted.
-            Err(RetirementError::UpgradeUnfinished(UpgradeError::TooFewDisks { .. })) => {}
-            result => result?,
-        }
         // The nodes of the successors learn this before their disks are retired.
         self.cluster.adopt_retirements(&imports);
         for (_, set) in plans.iter().filter(|(_, set)| imports.expects_import(set.id)) {
@@ -205,7 +200,6 @@ impl Administration {
                 };
                 successors.push(PendingSet { set: set.clone(), predecessor });
             }
-            self.require_export_version().await?;
             self.copy_cluster_records(&successors, &sets, &retirements).await?;
             // Those records can reveal further sets and retirements.
             if self.cluster.list_sets().len() == sets.len()

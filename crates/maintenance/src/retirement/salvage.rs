@@ -110,7 +110,6 @@ impl Administration {
     ) -> Result<SalvageSources, RetirementError> {
         let cluster = &self.cluster;
         cluster.refresh_map().await?;
-        self.require_export_version().await?;
         let mut found = self.search_paths(paths, FindDisksOfAnyCluster).await?;
         for result in
             join_all(cluster.list_sets().iter().map(|set| self.find_retired_data(set))).await
@@ -246,7 +245,6 @@ impl<'a> Salvage<'a> {
         exports: bool,
     ) -> Result<Self, RetirementError> {
         let cluster = &administration.cluster;
-        administration.require_export_version().await?;
         let live_set = cluster.fetch_set(source.set).await?;
         let node_count = cluster.get_largest_map().list_nodes().len();
         let is_valid = |disk: &OldDisk| {

@@ -196,7 +196,7 @@ fn formats_match_the_golden_file() {
     let lines = digests.0.iter().map(|(name, digest)| format!("{digest}  {name}\n"));
     let text = format!("cluster version {NEWEST_VERSION}\n{}", String::from_iter(lines));
     // A released format may be removed, but one that keeps its name must keep its bytes.
-    let (version, lines) = include_str!("version-4.txt").split_once('\n').unwrap();
+    let (version, lines) = include_str!("version-5.txt").split_once('\n').unwrap();
     for (released_digest, name) in lines.lines().map(|line| line.split_once("  ").unwrap()) {
         let is_unchanged = digests.0.get(name).is_none_or(|digest| digest == released_digest);
         assert!(is_unchanged, "`{name}` differs from {version}; see docs/design/versions.md");

@@ -1,7 +1,6 @@
 //! The queue of a set, in which the bodies of all gateways wait, and the sets that a gateway reaches.
 //!
-//! A gateway that gets any error tries another node, and at last itself. So the queue needs no
-//! feature: during an upgrade, the queue is on the first node that understands it.
+//! A gateway that gets any error tries another node, and at last itself.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

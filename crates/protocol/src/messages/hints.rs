@@ -1,5 +1,5 @@
 //! The delivery of hints: shards of acknowledged parts that a gateway keeps for a disk that missed
-//! them. All of these messages need [`Feature::HINTS`](barrow_types::version::Feature::HINTS).
+//! them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

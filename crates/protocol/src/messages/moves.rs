@@ -1,4 +1,4 @@
-//! The calls with which members move to other disks. They need cluster version 5.
+//! The calls with which members move to other disks.
 
 use std::time::Duration;
 

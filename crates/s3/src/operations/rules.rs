@@ -6,7 +6,6 @@ use std::time::Duration;
 use barrow_config::Right;
 use barrow_delivery::DeliveryError;
 use barrow_protocol::records::{BucketInfo, DeliveryRules};
-use barrow_types::version::Feature;
 use tokio::time::timeout;
 
 use super::settings::change_settings;
@@ -25,10 +24,6 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 /// right alone is not enough for that.
 pub async fn authorize_export(request: &Request) -> Result<BucketInfo> {
     request.require_right(&request.target, Right::Read)?;
-    if !request.get_gateway().cluster.versions.has_feature(Feature::DELIVERY) {
-        let message = "These rules need the current release on every node.";
-        return Err(ErrorCode::ServiceUnavailable.with_message(message));
-    }
     request.get_bucket().await
 }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use barrow_disk_types::DiskReport;
 use barrow_protocol::load::SetLoad;
 use barrow_protocol::messages::{ProbeWriteSpeed, ReadUploadLoad, ReserveUpload, UploadLoad};
-use barrow_types::version::Feature;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, RegisterId, SET_SIZE, WRITE_QUORUM};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
@@ -70,9 +69,6 @@ impl SetClient {
     /// Lets the members of an idle set measure their speed. Returns how many times slower the ninth
     /// fastest is than the fastest, or `None` if that difference is small or unknown.
     pub async fn probe_slowdown(&self) -> Option<u64> {
-        if !self.has_feature(Feature::SPEED_PROBE) {
-            return None;
-        }
         let mut replies = self.call_members(MemberSet::ALL, &ProbeWriteSpeed);
         let (mut rates, mut deadline) = (Vec::new(), Instant::now() + PROBE_TIMEOUT);
         let mut slowdown = u64::MAX;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AwaitHints, HINT_OFFER_INTERVAL, WriteHint};
 use barrow_protocol::records::FileRetention;
-use barrow_types::version::Feature;
 use barrow_types::{MemberIndex, MemberSet, PartInfo, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -36,13 +35,7 @@ impl SetClient {
     ) {
         let (recipient, hint) =
             (self.get_recipient(member), Hint { upload, part: part.clone(), frames });
-        if self.has_feature(Feature::HINTS)
-            && self.resources.hints.insert_hint(
-                recipient,
-                hint,
-                self.get_health().is_healthy(member),
-            )
-        {
+        if self.resources.hints.insert_hint(recipient, hint, self.get_health().is_healthy(member)) {
             self.environment.spawn_task(self.clone().offer_hints(recipient));
         }
     }
@@ -79,9 +72,6 @@ impl SetClient {
         members: MemberSet,
         timeout: Duration,
     ) -> Vec<(MemberIndex, Duration)> {
-        if !self.has_feature(Feature::HINTS) {
-            return Default::default();
-        }
         let ask_member = |member| async move {
             let backlog = match self.call_member(member, &AwaitHints { upload, timeout }).await {
                 Ok(reply) => reply.value,

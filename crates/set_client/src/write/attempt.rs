@@ -12,7 +12,6 @@ use barrow_protocol::versions::{
     MARKED_FIRST_COUNTER, OpeningStates, PUT_OBJECT_COUNTER, ResolvedPart, SigningTime,
     get_next_counter, is_first, may_commit,
 };
-use barrow_types::version::Feature;
 use barrow_types::{EncodedPartFields, MemberSet, PartFields, PartInfo, PartVersion, UploadRef};
 use futures::TryFutureExt;
 use futures::future::try_join;
@@ -212,7 +211,7 @@ impl SetClient {
             Some(time) => time,
             None => fanout.run_alongside(self.read_clock()).await??,
         };
-        let fields = PartFields { crc64: self.has_feature(Feature::PART_CRC64).then_some(crc64.0) };
+        let fields = PartFields { crc64: Some(crc64.0) };
         let optional = EncodedPartFields::from_fields(&fields);
         Ok((PartInfo { number, version, size, md5, checksum, modified, optional }, segments))
     }

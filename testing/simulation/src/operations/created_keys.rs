@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use barrow_config::Secret;
-use barrow_gateway::{KeyCreationError, KeyRequest};
+use barrow_gateway::KeyRequest;
 use barrow_protocol::StoreError;
 use barrow_types::mark_rare_branch;
-use barrow_types::version::Feature;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 
@@ -59,12 +58,8 @@ async fn attempt_creation(
         creator: "admin".into(),
     };
     let start = Instant::now();
-    let reply = workload.send_once(async move |connection| {
-        if !connection.node.cluster.versions.has_feature(Feature::CREATED_KEYS) {
-            return Ok(Err(KeyCreationError::Unavailable(StoreError::Timeout)));
-        }
-        Ok(connection.node.gateway.create_key(request).await)
-    });
+    let reply = workload
+        .send_once(async move |connection| Ok(connection.node.gateway.create_key(request).await));
     reply.await.result.ok()?.ok()?;
     let expiry_range = lifetime.map(|lifetime| (start + lifetime, Instant::now() + lifetime));
     Some(CreatedKey { id: id.to_owned(), secret, expiry_range })

@@ -17,9 +17,8 @@ pub async fn add_notification_rule(workload: &Workload<'_>, bucket: &Bucket) -> 
         NotificationRule { webhook: WEBHOOK_NAME.into(), event_patterns, ..Default::default() };
     let result =
         change_delivery_rules(workload, bucket, Setting::Notifications(vec![rule])).await?;
-    // A deleted bucket loses its rules, and the previous release cannot store any.
-    let keeps_rules = !bucket.is_deletable && !workload.world.parameters.has_old_programs;
-    bucket.has_all_events.set(result.is_some() && keeps_rules);
+    // A deleted bucket loses its rules.
+    bucket.has_all_events.set(result.is_some() && !bucket.is_deletable);
     Ok(())
 }
 

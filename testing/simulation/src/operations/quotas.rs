@@ -1,8 +1,6 @@
 //! `set-quota`, which races with the other changes of a bucket's record.
 
 use anyhow::Result;
-use barrow_protocol::StoreError;
-use barrow_types::version::Feature;
 
 use crate::model::Key;
 use crate::workload::Workload;
@@ -13,9 +11,6 @@ pub async fn set_quota(workload: &Workload<'_>, key: &Key) -> Result<()> {
     let quota_bytes = workload.world.random.choose_item(&[None, Some(0), Some(1 << 40)]);
     let bucket = key.name.bucket.clone();
     let reply = workload.send_once(async move |connection| {
-        if !connection.node.cluster.versions.has_feature(Feature::QUOTAS) {
-            return Err(StoreError::Timeout);
-        }
         connection.node.gateway.set_bucket_quota(&bucket, quota_bytes).await
     });
     workload.accept_reply(&key.bucket, reply.await).map(drop)

@@ -8,7 +8,6 @@ use barrow_protocol::records::{
     BucketRecord, BucketSettings, DefaultRetention, Expiration, LifecycleRule, NotificationRule,
     ObjectLockSettings, ReplicationRule, RetentionPeriod, VersioningStatus,
 };
-use barrow_types::version::Feature;
 use barrow_types::{RegisterId, RetentionMode};
 
 use super::attributes::generate_tags;
@@ -113,14 +112,12 @@ pub async fn change_setting(
 ) -> Result<Option<()>> {
     let (name, sent_setting) = (bucket.name.clone(), setting.clone());
     let send = move |connection: Connection, invocation| async move {
-        let has_delivery = connection.node.cluster.versions.has_feature(Feature::DELIVERY);
         let change = |settings: &mut BucketSettings| {
             match sent_setting.clone() {
                 Setting::IsVersioningEnabled(is_enabled) => settings.set_versioning(is_enabled)?,
                 Setting::ObjectLock(lock) => settings.set_object_lock(lock)?,
                 Setting::Rules(rules) => settings.lifecycle = rules,
                 Setting::Tags(tags) => settings.tags = tags,
-                Setting::Notifications(_) | Setting::Replication(_) if !has_delivery => {}
                 Setting::Notifications(rules) => {
                     settings.change_delivery_rules(|it| it.notifications = rules)?
                 }

@@ -1,4 +1,4 @@
-//! A start beside programs before 0.4.0, from which the upgrade is not rolling.
+//! A start beside programs before 0.5.0, from which the upgrade is not rolling.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ async fn check_refusal(cluster: &Cluster) -> Result<()> {
     let mut server = Command::new(NEW_BINARY);
     server.args(["server", "--node=node0", "--config"]).arg(&cluster.config_path);
     let output = timeout(Duration::from_mins(1), server.kill_on_drop(true).output()).await??;
-    let expected_text = "a release before 0.4.0, from which the upgrade is not rolling: node1";
+    let expected_text = "a release before 0.5.0, from which the upgrade is not rolling: node1";
     ensure!(str::from_utf8(&output.stderr)?.contains(expected_text), "{output:?}");
     ensure!(!output.status.success(), "{output:?}");
     ensure!(read_files(&cluster.nodes[0].disks)? == expected_files, "the node has changed a file");
@@ -54,7 +54,7 @@ async fn start_old_peer(cluster: &Cluster, version: u8) -> Result<JoinSet<Result
 
 #[tokio::test]
 async fn node_with_old_or_blank_disks_refuses_to_start_beside_an_old_peer() -> Result<()> {
-    for version in 1..=3 {
+    for version in 1..=4 {
         let archive = get_archive_directory().join(format!("two-sets/0.{version}.0.tar.gz"));
         let builder = configure_cluster().with_disks_per_node(2);
         let cluster = extract_archived_cluster(builder, &archive).await?;
@@ -71,7 +71,7 @@ async fn old_peer_does_not_keep_an_upgraded_node_from_restarting() -> Result<()>
     let (cluster, client) = start_cluster().await?;
     client.put_object(crate::BUCKET, "master", "content").await?;
     cluster.kill_nodes(0..2).await?;
-    let _peer = start_old_peer(&cluster, 3).await?;
+    let _peer = start_old_peer(&cluster, 4).await?;
     cluster.start_node(0).await?;
     let client = cluster.create_node_client(0);
     let read = async || client.get_object(crate::BUCKET, "master").await;
@@ -80,7 +80,7 @@ async fn old_peer_does_not_keep_an_upgraded_node_from_restarting() -> Result<()>
 }
 
 #[tokio::test]
-#[ignore = "needs the executable of a release before 0.4.0"]
+#[ignore = "needs the executable of a release before 0.5.0"]
 async fn old_release_that_starts_later_never_joins_an_upgraded_node() -> Result<()> {
     let (mut cluster, client) = create_test_bucket(configure_release()?.start().await?).await?;
     write_objects(&client).await?;

@@ -111,19 +111,13 @@ pub async fn replace_program(cluster: &mut Cluster, index: usize, binary: &str) 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the executable of a release"]
-async fn members_move_once_the_upgrade_has_finished_and_not_before() -> Result<()> {
+async fn members_move_after_the_upgrade() -> Result<()> {
     let (mut cluster, client) = start_release(1).await?;
     write_objects(&client).await?;
     let load = Load::start(&cluster).await?;
-    for index in 0..11 {
+    for index in 0..12 {
         replace_program(&mut cluster, index, NEW_BINARY).await?;
     }
-    for arguments in [&["drain", "node3"][..], &["create-sets"]] {
-        let output = run_admin(&cluster, NEW_BINARY, arguments).await?;
-        let error = String::from_utf8(output.stderr)?;
-        ensure!(error.contains("only once every node runs release 0.5.0"), "{error}");
-    }
-    replace_program(&mut cluster, 11, NEW_BINARY).await?;
     cluster.binary = NEW_BINARY.into();
 
     let expansion = ["cluster", "expand", "--hosts=node{0..11}", "--disks=a,b", "--as-spares"];
@@ -213,7 +207,7 @@ async fn upgrade_under_load_finishes_without_a_dead_disk_and_a_node_that_is_down
     load.verify_masters(&client).await?;
 
     cluster.start_node(11).await?;
-    wait_for_log(&cluster, 11, "the peer accepts protocol versions 5..=5").await?;
+    wait_for_log(&cluster, 11, "the peer accepts protocol versions 6..=6").await?;
     assert!(VisibleState::read_from(&cluster.create_node_client(11)).await.is_err());
     restart_with(&mut cluster, 11, NEW_BINARY).await?;
     std::fs::remove_file(&dead_disk)?;

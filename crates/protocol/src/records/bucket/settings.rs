@@ -36,7 +36,7 @@ impl BucketSettings {
         self.delivery.as_ref().map_or(&[], |rules| &rules.replication)
     }
 
-    /// Rules need a cluster that has `Feature::DELIVERY`, and replication also needs versioning.
+    /// Replication rules need versioning.
     pub fn change_delivery_rules(
         &mut self,
         change: impl FnOnce(&mut DeliveryRules),

@@ -1,13 +1,12 @@
 //! The files of the table of findings and of the checked flag.
 //!
-//! Before [`Feature::FINDINGS_FILE`], each kind of finding has a file of its own.
+//! Releases before 0.5.0 stored each kind of finding in a file of its own.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
 use barrow_types::RegisterId;
 use barrow_types::encoding::Versioned;
-use barrow_types::version::{ClusterVersion, Feature};
 use serde::{Deserialize, Serialize};
 
 use super::{FailedRead, Findings, UndecodableParts};
@@ -89,6 +88,17 @@ impl Findings {
         let undecodable_parts = read_findings(file_system)?.0.undecodable_parts;
         Ok(Self { undecodable_parts, ..Self::default() })
     }
+
+    /// Returns the names and contents of the files in which releases before 0.5.0 stored the table.
+    #[cfg(test)]
+    pub(crate) fn encode_old_files(&self) -> [(&'static str, Vec<u8>); 3] {
+        let Self { failed_reads, damaged_objects, undecodable_parts } = self.clone();
+        [
+            (DAMAGE_FILE, encode_sealed(&DamageRecord(damaged_objects))),
+            (FAILED_READS_FILE, encode_sealed(&FailedReadRecord(failed_reads))),
+            (UNDECODABLE_FILE, encode_sealed(&UndecodableRecord(undecodable_parts))),
+        ]
+    }
 }
 
 impl Disk {
@@ -97,27 +107,15 @@ impl Disk {
         if !self.is_labelled() && findings.damaged_objects.is_empty() {
             return Ok(());
         }
-        let version = self.get_cluster_version().unwrap_or(ClusterVersion::OLDEST);
-        let Findings { failed_reads, damaged_objects, undecodable_parts } = findings.clone();
-        let (files, replaced_names) = if version.has_feature(Feature::FINDINGS_FILE) {
-            let files = vec![(FINDINGS_FILE, encode_sealed(findings))];
-            (files, &[DAMAGE_FILE, FAILED_READS_FILE, UNDECODABLE_FILE][..])
-        } else {
-            let files = vec![
-                (DAMAGE_FILE, encode_sealed(&DamageRecord(damaged_objects))),
-                (FAILED_READS_FILE, encode_sealed(&FailedReadRecord(failed_reads))),
-                (UNDECODABLE_FILE, encode_sealed(&UndecodableRecord(undecodable_parts))),
-            ];
-            (files, &[FINDINGS_FILE][..])
-        };
+        let contents = encode_sealed(findings);
         self.run_job(IoClass::Metadata, move |disk, file_system| {
             disk.check_token(file_system)?;
-            for (name, contents) in files {
-                disk.replace_file(file_system, name, &contents)?;
-            }
+            disk.replace_file(file_system, FINDINGS_FILE, &contents)?;
             file_system.sync_directory("")?;
             // A file that stays or returns only has the next opening repeat some checks.
-            replaced_names.iter().for_each(|name| _ = file_system.remove_file(name));
+            for name in [DAMAGE_FILE, FAILED_READS_FILE, UNDECODABLE_FILE] {
+                _ = file_system.remove_file(name);
+            }
             Ok(())
         })
         .await
