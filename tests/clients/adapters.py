@@ -80,9 +80,9 @@ class CommandLineTool:
     def enable_debug_log(self) -> None:
         self.options += self.debug_options
 
-    def run_command(self, *arguments: str) -> str:
+    def run_command(self, *arguments: str, program: str | None = None) -> str:
         result = subprocess.run(
-            [self.program, *self.options, *arguments],
+            [program or self.program, *self.options, *arguments],
             env=self.environment,
             capture_output=True,
             errors="replace",
@@ -116,6 +116,12 @@ class AwsCli(CommandLineTool):
     def list_keys(self, bucket: str) -> list[str]:
         listing = self.run_command("s3", "ls", "--recursive", f"s3://{bucket}")
         return [line.split(maxsplit=3)[3] for line in listing.splitlines()]
+
+
+class AwsCli2(AwsCli):
+    """Version 2, as `scripts/install-test-tools` links it."""
+
+    program = "aws2"
 
 
 class AwsCliCrt(AwsCli):

@@ -18,6 +18,13 @@ class Boto3Library:
     def __init__(self, cluster: Cluster, bucket: str, home_directory: Path) -> None:
         self.client, self.bucket = cluster.create_client(), bucket
 
+    def upload_file(self, path: Path, key: str) -> None:
+        self.client.upload_file(path, self.bucket, key)
+
+    def download_file(self, key: str, path: Path) -> None:
+        """Makes one GetObject, which validates the checksum. A transfer asks for ranges."""
+        path.write_bytes(self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read())
+
     def put_object(self, key: str, text: str) -> None:
         self.client.put_object(Bucket=self.bucket, Key=key, Body=text.encode())
 
@@ -47,6 +54,12 @@ class FsspecLibrary:
             client_kwargs={"region_name": REGION},
             skip_instance_cache=True,
         )
+
+    def upload_file(self, path: Path, key: str) -> None:
+        self.file_system.put_file(str(path), f"{self.bucket}/{key}")
+
+    def download_file(self, key: str, path: Path) -> None:
+        self.file_system.get_file(f"{self.bucket}/{key}", str(path))
 
     def put_object(self, key: str, text: str) -> None:
         self.file_system.pipe(f"{self.bucket}/{key}", text.encode())
@@ -79,6 +92,12 @@ class ObstoreLibrary:
             client_options={"allow_http": True},
         )
 
+    def upload_file(self, path: Path, key: str) -> None:
+        obstore.put(self.store, key, path)
+
+    def download_file(self, key: str, path: Path) -> None:
+        path.write_bytes(obstore.get(self.store, key).bytes().to_bytes())
+
     def get_object(self, key: str) -> tuple[str, dict[str, str]]:
         result = obstore.get(self.store, key)
         metadata = dict(result.attributes)
@@ -102,6 +121,13 @@ class JavaScriptLibrary(JavaScriptSdk):
     def call_operation(self, operation: str, **parameters: Any) -> Any:
         arguments = json.dumps({"Bucket": self.bucket, **parameters})
         return json.loads(self.run_command(operation, arguments))
+
+    def upload_file(self, path: Path, key: str) -> None:
+        self.run_command(str(path), self.bucket, key, program=JavaScriptSdk.program)
+
+    def download_file(self, key: str, path: Path) -> None:
+        program = str(SDK_DIRECTORY / "javascript/download.mjs")
+        self.run_command(self.bucket, key, str(path), program=program)
 
     def put_object(self, key: str, text: str) -> None:
         self.call_operation("putObject", Key=key, Body=text)

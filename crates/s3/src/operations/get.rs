@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use barrow_gateway::OpenObject;
 use barrow_hashing::combine_crc64s;
-use barrow_types::{ETag, Manifest, PartInfo};
+use barrow_types::{ChecksumType, ETag, Manifest, PartInfo};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, LAST_MODIFIED};
 use http::{Method, StatusCode};
@@ -83,8 +83,11 @@ pub async fn get_object(request: &Request) -> Result<Response> {
         response.set_header("x-amz-mp-parts-count", part_count);
     }
     if request.parse_keyword("x-amz-checksum-mode", &CHECKSUM_MODES)? == Some(true) {
+        // Beside a second checksum, the SDK for JavaScript compares the body with a composite one.
+        let has_composite_body = request.head.method == Method::GET
+            && checksum.checksum_type == Some(ChecksumType::Composite);
         checksum.add_headers(&mut response);
-        if range.is_none() {
+        if range.is_none() && !has_composite_body {
             let crc64 = opened.find_additional_crc64();
             ChecksumFields::from_part(crc64.as_ref()).add_headers(&mut response);
         }
