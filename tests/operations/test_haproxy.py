@@ -16,6 +16,9 @@ from dataclasses import replace
 from io import BytesIO
 from pathlib import Path
 
+import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
 from cluster import DEFAULT_BINARY, find_base_port, run_cluster, wait_until
 from programs import build_command, run_process
 
@@ -97,6 +100,28 @@ def test_uploads_spread_over_nodes_and_survive_a_rolling_restart(tmp_path):
 
         for key in set(keys):
             assert s3.get_object(Bucket="masters", Key=key)["Body"].read() == MASTER
+
+
+def test_requests_get_503_while_no_node_is_up(tmp_path):
+    with run_cluster("http") as cluster, ExitStack() as processes:
+        port = start_haproxy(cluster, tmp_path, processes)
+        balancer = replace(cluster, endpoint=f"http://127.0.0.1:{port}")
+        s3 = balancer.create_client(config=Config(retries={"total_max_attempts": 1}))
+        s3.create_bucket(Bucket="masters")
+        for node in cluster.description["nodes"]:
+            os.kill(node["pid"], signal.SIGKILL)
+
+        def read_health():
+            with suppress(ConnectionError):
+                return balancer.send_request("GET", "/_barrow/health")[0]
+
+        wait_until(lambda: read_health() == 503)
+        with pytest.raises(ClientError, match="ServiceUnavailable"):
+            s3.put_object(Bucket="masters", Key="master", Body=MASTER)
+        for node in cluster.description["nodes"]:
+            wait_until(lambda node=node: not Path(f"/proc/{node['pid']}").exists())
+            processes.enter_context(run_process(node["command"]))
+        wait_until(lambda: read_health() == 200)
 
 
 def test_nodes_log_the_address_of_a_proxied_client(tmp_path):

@@ -21,6 +21,15 @@ const UNPRIVILEGED_SETTINGS: &str = "log stderr local0";
 /// A node is silent while a request is queued, and for this long while it stores a buffered body.
 const STORE_TIME: Duration = Duration::from_secs(30);
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
+/// With TLS, HAProxy can only close the connection, which every client takes for a failure.
+const OUTAGE_BACKEND: &str = "
+# Answers while no node is up. AWS CLI 2 exits with 0 if its connections are closed instead.
+backend outage
+    mode http
+    option httpclose
+    http-request return status 503 content-type application/xml string \
+\"<Error><Code>ServiceUnavailable</Code><Message>No node is available.</Message></Error>\"
+";
 const RESOLVERS: &str = "
 # A failing resolver leaves the last address in use. A name that DNS denies takes its node out.
 resolvers system
@@ -84,7 +93,10 @@ fn format_configuration(config: &Config, arguments: &HaproxyArguments) -> String
     if config.get_s3_tls().is_some() {
         let path = &arguments.ca_certificate;
         lines.push(format!("default-server check-ssl verify required ca-file '{path}'"));
+    } else {
+        lines.push("use_backend outage if { nbsrv(barrow) eq 0 }".to_owned());
     }
+    let outage_backend = if config.get_s3_tls().is_none() { OUTAGE_BACKEND } else { "" };
     if arguments.proxy_protocol {
         lines.push("default-server send-proxy-v2 check-send-proxy".to_owned());
     }
@@ -112,7 +124,7 @@ fn format_configuration(config: &Config, arguments: &HaproxyArguments) -> String
     let common_settings = COMMON_SETTINGS
         .replace("{process_settings}", process_settings)
         .replace("{timeout}", &format!("{}s", (silence + TIMEOUT_MARGIN).as_secs()));
-    format!("{common_settings}    {}\n{resolvers}", lines.join("\n    "))
+    format!("{common_settings}    {}\n{outage_backend}{resolvers}", lines.join("\n    "))
 }
 
 /// `leastconn` sees only its own connections and breaks ties in file order, so a fresh instance
