@@ -17,8 +17,10 @@ impl Timestamp {
         Self(0).add_duration(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
     }
 
+    /// Saturates at the end of the year 9999, because no date format has a later one.
     pub fn to_system_time(self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(self.0)
+        const MAX_FORMATTABLE_MS: u64 = 253_402_300_799_999;
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.0.min(MAX_FORMATTABLE_MS))
     }
 
     pub fn add_duration(self, duration: Duration) -> Self {

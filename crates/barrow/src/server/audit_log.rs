@@ -12,20 +12,25 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use barrow_runtime::Worker;
-use metrics::{counter, gauge};
+use metrics::counter;
 use rustix::fs::{Access, access, fdatasync};
 use rustix::io::Errno;
 use tokio::signal::unix::{SignalKind, signal};
+
+use super::audit_clock::AuditClock;
+use super::log_text::append_escaped_text;
 
 /// About 200,000 lines.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Lets lines accumulate, so that a busy node fsyncs at most 10 times a second.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
+/// A batch that is not durable after this long raises the alert, whether its write fails or blocks.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 const POISON_MESSAGE: &str = "no thread panics with the queue's lock";
 
 #[derive(Clone)]
@@ -36,6 +41,7 @@ struct SharedState {
     changed: Condvar,
     needs_reopen: AtomicBool,
     worker: Worker,
+    clock: AuditClock,
 }
 
 #[derive(Default)]
@@ -43,7 +49,8 @@ struct LineQueue {
     text: String,
     /// Lines that did not fit after `text`.
     lost_line_count: u64,
-    is_writing: bool,
+    /// When the writer took the batch that is not yet durable.
+    writing_since: Option<Instant>,
 }
 
 impl LineQueue {
@@ -52,29 +59,23 @@ impl LineQueue {
             self.lost_line_count += 1;
             return counter!("barrow_audit_lost_lines_total").increment(1);
         }
-        // JSON allows these characters in a string, but terminals and line splitters act on them.
-        for character in line.trim_end().chars() {
-            if character.is_control() || matches!(character, '\u{2028}' | '\u{2029}') {
-                _ = write!(self.text, "\\u{:04x}", u32::from(character));
-            } else {
-                self.text.push(character);
-            }
-        }
+        append_escaped_text(&mut self.text, line.trim_end());
         self.text.push('\n');
     }
 
-    fn take_text(&mut self) -> String {
+    fn take_text(&mut self, clock: &AuditClock) -> String {
         let mut text = std::mem::take(&mut self.text);
         if self.lost_line_count > 0 {
-            _ = writeln!(text, "{}", format_gap(Some(std::mem::take(&mut self.lost_line_count))));
+            let lost_line_count = std::mem::take(&mut self.lost_line_count);
+            _ = writeln!(text, "{}", format_gap(Some(lost_line_count), clock));
         }
         text
     }
 }
 
-fn format_gap(lost_line_count: Option<u64>) -> String {
+fn format_gap(lost_line_count: Option<u64>, clock: &AuditClock) -> String {
     let gap = serde_json::json!({
-        "timestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
+        "timestamp": clock.format_current_time().to_string(),
         "operation": "AuditGap",
         "lost_lines": lost_line_count,
         "target": "audit",
@@ -90,9 +91,9 @@ impl AuditLog {
             file.map(|file| Destination::File(path, Some(file)))
         };
         let destination = path.map_or(Ok(Destination::StandardError), open_destination)?;
-        let ((queue, changed, needs_reopen), worker) =
+        let ((queue, changed, needs_reopen, clock), worker) =
             (Default::default(), Worker::new("audit-log"));
-        let log = Self(Arc::new(SharedState { queue, changed, needs_reopen, worker }));
+        let log = Self(Arc::new(SharedState { queue, changed, needs_reopen, worker, clock }));
         let mut hangups = signal(SignalKind::hangup())?;
         let (writer, state) = (log.clone(), log.0.clone());
         std::thread::Builder::new()
@@ -110,22 +111,31 @@ impl AuditLog {
         self.0.worker.clone()
     }
 
+    pub fn get_clock(&self) -> AuditClock {
+        self.0.clock.clone()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.lock_queue().writing_since.is_some_and(|time| time.elapsed() > STALL_THRESHOLD)
+    }
+
     /// Records that an unknown number of lines may be missing.
     pub fn record_unknown_gap(&self) {
-        self.add_line(&format_gap(None));
+        self.add_line(&format_gap(None, &self.0.clock));
     }
 
     fn add_line(&self, line: &str) {
         let mut queue = self.lock_queue();
         queue.add_line(line);
-        if !queue.is_writing {
+        if queue.writing_since.is_none() {
             self.0.changed.notify_all();
         }
     }
 
     /// Returns whether all lines have become durable within `timeout`.
     pub fn flush_lines(&self, timeout: Duration) -> bool {
-        let is_pending = |queue: &mut LineQueue| queue.is_writing || !queue.text.is_empty();
+        let is_pending =
+            |queue: &mut LineQueue| queue.writing_since.is_some() || !queue.text.is_empty();
         let result = self.0.changed.wait_timeout_while(self.lock_queue(), timeout, is_pending);
         result.is_ok_and(|(_, wait)| !wait.timed_out())
     }
@@ -143,12 +153,12 @@ impl AuditLog {
 
     fn wait_for_text(&self) -> String {
         let mut queue = self.lock_queue();
-        queue.is_writing = false;
+        queue.writing_since = None;
         self.0.changed.notify_all();
         let result = self.0.changed.wait_while(queue, |queue| queue.text.is_empty());
         let mut queue = result.expect(POISON_MESSAGE);
-        queue.is_writing = true;
-        queue.take_text()
+        queue.writing_since = Some(Instant::now());
+        queue.take_text(&self.0.clock)
     }
 
     /// Retries until all of `batch` is durable.
@@ -159,14 +169,12 @@ impl AuditLog {
             self.0.worker.record_run::<()>(Err(&error));
             if !std::mem::replace(&mut has_failed, true) {
                 tracing::error!(%error, "cannot write the audit log; its lines wait in memory");
-                gauge!("barrow_audit_write_failed").set(1);
             }
             std::thread::sleep(RETRY_DELAY);
         }
         self.0.worker.record_success();
         if has_failed {
             tracing::info!("the audit log is written again");
-            gauge!("barrow_audit_write_failed").set(0);
         }
     }
 
@@ -279,10 +287,10 @@ mod tests {
     fn lines_past_the_limit_are_replaced_by_their_count() {
         let (mut queue, line) = (LineQueue::default(), "x".repeat((1 << 20) - 1));
         (0..70).for_each(|_| queue.add_line(&line));
-        let text = queue.take_text();
+        let text = queue.take_text(&AuditClock::default());
         let gap: serde_json::Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
         assert_eq!((text.lines().count(), gap["lost_lines"].as_u64()), (64 + 1, Some(6)));
         queue.add_line("next\n");
-        assert_eq!(queue.take_text(), "next\n");
+        assert_eq!(queue.take_text(&AuditClock::default()), "next\n");
     }
 }

@@ -4,25 +4,20 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-/// A file beside the audit log that is empty unless a process may have unwritten lines. Its state is
+/// A file that is empty unless a process may have unwritten lines. Its state is
 /// its length, which can change on a full file system too.
 pub struct AuditMarker(File);
 
 impl AuditMarker {
-    /// Calls `report_gap` if the marker is still set.
-    pub fn set_marker(
-        audit_path: &Path,
-        node_name: &str,
-        report_gap: impl FnOnce(),
-    ) -> io::Result<Self> {
-        let path = audit_path.with_file_name(format!(".barrow-audit-{node_name}"));
+    /// Also returns whether the marker in `directory` was still set.
+    pub fn set_marker(directory: &Path, node_name: &str) -> io::Result<(Self, bool)> {
+        let path = directory.join(format!(".barrow-audit-{node_name}"));
         let file = File::options().append(true).create(true).open(path)?;
-        if file.metadata()?.len() > 0 {
-            report_gap();
-        }
+        let was_set = file.metadata()?.len() > 0;
         file.set_len(1)?;
         file.sync_all()?;
-        Ok(Self(file))
+        File::open(directory)?.sync_all()?;
+        Ok((Self(file), was_set))
     }
 
     pub fn clear_marker(&self) {

@@ -1,10 +1,12 @@
 //! `barrow server`: assembles one node from the other crates.
 
+mod audit_clock;
 mod audit_log;
 mod audit_marker;
 mod credential_audit;
 mod descriptors;
 mod drain;
+mod log_text;
 mod memory;
 mod old_peers;
 pub mod preparation;
@@ -56,8 +58,8 @@ pub struct ServerArguments {
     /// This node's name in the configuration file
     #[arg(long, value_name = "NAME")]
     node: String,
-    /// Where the node keeps a small file outside its data disks, with which it refuses the disks of a
-    /// set that was reset [default: the directory of the configuration file]
+    /// Where the node keeps small files outside its data disks, with which it refuses the disks of a
+    /// set that was reset and notices lost audit lines [default: the directory of the configuration file]
     #[arg(long, value_name = "DIRECTORY", env = "BARROW_STATE_DIRECTORY")]
     state_directory: Option<PathBuf>,
     /// Threads for networking, hashing and encoding [default: one per CPU]
@@ -87,16 +89,17 @@ pub async fn run_server(
     old_peers::check_peer_releases(&config, node_id).await?;
     // Binding comes first, so that a second process for the same node never opens its disks.
     let (credentials, listeners) = prepare_node(&config, node_id)?;
+    let state_directory = arguments.state_directory.unwrap_or(config.path.with_file_name("."));
     let log_guard = log_guard.insert(telemetry::install_logger(
         arguments.log_format,
         &config,
         &arguments.node,
+        &state_directory,
     )?);
     let metrics = telemetry::install_metrics_recorder()?;
     let transport = create_transport(&config, node_id, &credentials);
-    let state_directory = arguments.state_directory.unwrap_or(config.path.with_file_name("."));
     let node = start_node(&config, node_id, state_directory, &transport, listeners.rpc);
-    telemetry::start_workers(&node.cluster.workers, log_guard, metrics.clone());
+    telemetry::start_workers(&node.cluster, log_guard, metrics.clone());
     let reloader = Reloader::new(config.clone(), credentials, node.clone(), transport);
     let DescriptorShares { max_connections, permits } = divide_descriptors(&config);
     let AdmissionConfig { queue_limit, queue_timeout, .. } = config.admission;

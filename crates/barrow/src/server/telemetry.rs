@@ -1,12 +1,13 @@
 //! The process-wide log subscriber and metrics recorder.
 
 use std::io::{self, IsTerminal};
-use std::sync::mpsc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use barrow_config::Config;
-use barrow_runtime::Workers;
+use barrow_set_client::Cluster;
 use clap::ValueEnum;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
@@ -16,6 +17,7 @@ use tracing_subscriber::{EnvFilter, fmt};
 
 use super::audit_log::AuditLog;
 use super::audit_marker::AuditMarker;
+use super::log_text::EscapedFields;
 
 /// The target of the events that form the audit log.
 const AUDIT_TARGET: &str = "audit";
@@ -62,14 +64,19 @@ impl Drop for LogGuard {
 }
 
 /// Logs through a thread of its own, so that a reader who stops never blocks a request.
-pub fn install_logger(format: LogFormat, config: &Config, node_name: &str) -> Result<LogGuard> {
+pub fn install_logger(
+    format: LogFormat,
+    config: &Config,
+    node_name: &str,
+    state_directory: &Path,
+) -> Result<LogGuard> {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).finish(io::stderr());
     let dropped_lines = writer.error_counter();
     let filter = create_log_filter()?;
     let layer = fmt::layer().with_writer(writer).with_ansi(io::stderr().is_terminal());
     let layer = match format {
-        LogFormat::Text => layer.boxed(),
+        LogFormat::Text => layer.fmt_fields(EscapedFields).boxed(),
         LogFormat::Json => layer.json().flatten_event(true).with_span_list(false).boxed(),
     };
     let audit_log = AuditLog::open(config.get_audit_path())?;
@@ -80,14 +87,22 @@ pub fn install_logger(format: LogFormat, config: &Config, node_name: &str) -> Re
         .with_current_span(false)
         .with_span_list(false)
         .with_level(false)
+        .with_timer(audit_log.get_clock())
         .with_writer(move || audit_writer.clone())
         .with_filter(Targets::new().with_target(AUDIT_TARGET, LevelFilter::INFO));
     tracing_subscriber::registry().with(layer.with_filter(filter)).with(audit_layer).init();
-    let audit_marker = config.get_audit_path().filter(|path| path.is_file()).and_then(|path| {
-        AuditMarker::set_marker(&path, node_name, || audit_log.record_unknown_gap())
-            .inspect_err(|error| tracing::warn!(%error, "a gap in s3.audit_file may go unnoticed"))
-            .ok()
-    });
+    let audit_file = config.get_audit_path().filter(|path| path.is_file());
+    let marker_directory = audit_file.map_or(state_directory.into(), |it| it.with_file_name("."));
+    let (audit_marker, may_have_gap) = match AuditMarker::set_marker(&marker_directory, node_name) {
+        Ok((marker, was_set)) => (Some(marker), was_set),
+        Err(error) => {
+            tracing::warn!(%error, ?marker_directory, "every start will report an AuditGap");
+            (None, true)
+        }
+    };
+    if may_have_gap {
+        audit_log.record_unknown_gap();
+    }
     Ok(LogGuard { writer: Some(guard), dropped_lines, audit_log, audit_marker })
 }
 
@@ -108,15 +123,19 @@ pub fn install_metrics_recorder() -> Result<PrometheusHandle> {
     Ok(handle)
 }
 
-/// Starts the upkeep of `metrics`, and adds it and the audit log's writer to `workers`.
-pub fn start_workers(workers: &Workers, log: &LogGuard, metrics: PrometheusHandle) {
-    workers.add_worker(log.audit_log.get_worker());
+/// Starts the upkeep of `metrics`, and gives the audit log a worker and the clocks of `cluster`.
+pub fn start_workers(cluster: &Arc<Cluster>, log: &LogGuard, metrics: PrometheusHandle) {
+    let (workers, audit_log) = (&cluster.workers, log.audit_log.clone());
+    workers.add_worker(audit_log.get_worker());
+    audit_log.get_clock().set_cluster(cluster.clone());
     let dropped_lines = log.dropped_lines.clone();
     let run_upkeep = move || {
         metrics::counter!("barrow_log_dropped_lines_total")
             .absolute(dropped_lines.dropped_lines() as u64);
         // The series must exist before the first loss, for an alert to see it increase.
         metrics::counter!("barrow_audit_lost_lines_total").increment(0);
+        // The writer cannot report a write that never returns.
+        metrics::gauge!("barrow_audit_write_failed").set(u8::from(audit_log.is_stalled()));
         metrics.run_upkeep();
     };
     tokio::spawn(

@@ -9,12 +9,14 @@ use barrow_client::{Content, Method, Request};
 use barrow_testkit::{Cluster, Signal, wait_until};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
+use tokio::net::unix::pipe;
 
 use super::access::add_render_key;
 use super::connections::PROXY_HEADER;
 use super::privileges::{build_copy, build_deletion};
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
+use crate::clocks::{set_clock_offset, start_cluster_with_clocks};
 use crate::operations::wait_for_output;
 use crate::{BUCKET, MIB};
 
@@ -418,5 +420,77 @@ async fn uploads_that_expiry_or_delete_bucket_aborts_have_lines() -> Result<()> 
             "upload_id": upload.id, "outcome": "succeeded"});
         wait_for_line(&cluster, expected).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn text_of_a_client_starts_no_line_in_the_log_of_a_node() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let record = json!({"target": "audit", "operation": "Forged"});
+    let rules = format!(
+        "<NotificationConfiguration><QueueConfiguration><Event>s3:ObjectCreated:*</Event>\
+         <Queue>arn:barrow:sqs::a\n{record}\nb:webhook</Queue></QueueConfiguration>\
+         </NotificationConfiguration>"
+    );
+    assert!(client.configure_bucket(BUCKET, "notification", &rules).await.is_err());
+    let has_text = || async { Ok(read_logs(&cluster)?.contains(&record.to_string())) };
+    wait_until("a node logs the refusal", has_text).await?;
+    assert_eq!(find_lines(&read_logs(&cluster)?, &record), [] as [Value; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn crash_leaves_a_gap_in_the_default_destination_and_a_stop_leaves_none() -> Result<()> {
+    let (cluster, _) = start_small_cluster(&[]).await?;
+    let count_gaps_after_run = async || {
+        cluster.start_node(0).await?;
+        cluster.stop_node(0).await?;
+        let gap = json!({"operation": "AuditGap", "lost_lines": null});
+        anyhow::Ok(find_lines(&cluster.nodes[0].read_log()?, &gap).len())
+    };
+    cluster.stop_node(0).await?;
+    let initial_count = count_gaps_after_run().await?;
+    assert_eq!(count_gaps_after_run().await?, initial_count);
+    cluster.start_node(0).await?;
+    cluster.kill_node(0).await?;
+    assert_eq!(count_gaps_after_run().await?, initial_count + 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reader_that_hangs_raises_the_alert_until_it_reads_again() -> Result<()> {
+    let (mut cluster, _) = start_small_cluster(&[]).await?;
+    cluster.stop_node(0).await?;
+    let path = cluster.get_directory().join("log.fifo");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status()?.success());
+    let mut reader = pipe::OpenOptions::new().open_receiver(&path)?;
+    let script = format!(r#"exec "$@" 2> '{}'"#, path.display());
+    cluster.nodes[0].command.splice(..0, ["sh", "-c", &script, "sh"].map(str::to_owned));
+    cluster.start_node(0).await?;
+    let read_gauge = async || {
+        anyhow::Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_audit_write_failed"))
+    };
+    // Their lines exceed the capacity of the pipe.
+    let (client, key) = (cluster.create_node_client(0), "k".repeat(1000));
+    for _ in 0..100 {
+        assert!(client.get_object(BUCKET, &key).await.is_err());
+    }
+    wait_until("the alert fires", || async { Ok(read_gauge().await? == 1.0) }).await?;
+    tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+    wait_until("the alert ends", || async { Ok(read_gauge().await? == 0.0) }).await
+}
+
+#[tokio::test]
+async fn lines_of_a_node_with_a_wrong_clock_have_the_time_of_its_peers() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    set_clock_offset(&cluster, 0, "+1d")?;
+    wait_until("the node notices its offset", || async {
+        Ok(cluster.get_node_metrics(0).await?.sum_values("barrow_clock_offset_seconds") > 0.0)
+    })
+    .await?;
+    cluster.create_node_client(0).put_object(BUCKET, "master", "content").await?;
+    let line = wait_for_line(&cluster, json!({"key": "master"})).await?;
+    let time: jiff::Timestamp = line["timestamp"].as_str().context("no timestamp")?.parse()?;
+    assert!(time.duration_since(jiff::Timestamp::now()).abs().as_mins() < 10, "{line}");
     Ok(())
 }
