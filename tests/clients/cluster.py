@@ -68,6 +68,11 @@ class Cluster:
             command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False
         )
 
+    def create_key(self, key_id: str, *options: str) -> "Cluster":
+        """Returns this node with a new key."""
+        reply = json.loads(self.run_admin("create-key", key_id, "--json", *options).stdout)
+        return replace(self, access_key=key_id, secret_key=reply["secret"])
+
     def read_status(self) -> dict[str, Any]:
         return json.loads(self.run_admin("status", "--json").stdout)
 

@@ -1,4 +1,4 @@
-"""A TCP proxy between a client and a node, which can replace `User-Agent` and lose one response."""
+"""A TCP proxy between a client and a node, which can replace `User-Agent` and lose responses."""
 
 import re
 import socket
@@ -26,6 +26,8 @@ class Proxy(ThreadingTCPServer):
         self.user_agent_line = user_agent_line
         self.before_lost_response: Callable[[], None] | None = None
         """If set, it runs once the next PUT or DELETE is answered, and that response is lost."""
+        self.before_reply_chunk: Callable[[int], bool] = lambda offset: True
+        """Gets the bytes that a connection has returned so far. `False` closes the connection."""
 
 
 class ProxyConnection(BaseRequestHandler):
@@ -36,7 +38,9 @@ class ProxyConnection(BaseRequestHandler):
         node_address = (self.server.node_url.hostname, self.server.node_url.port or 80)
         with socket.create_connection(node_address) as node, suppress(OSError):
             threading.Thread(target=self.forward_requests, args=[node], daemon=True).start()
-            while data := node.recv(BUFFER_SIZE):
+            offset = 0
+            while (data := node.recv(BUFFER_SIZE)) and self.server.before_reply_chunk(offset):
+                offset += len(data)
                 is_final = not data.startswith(b"HTTP/1.1 100") or data.count(b"HTTP/1.1 ") > 1
                 if self.is_write and is_final and (callback := self.server.before_lost_response):
                     self.server.before_lost_response = None

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use barrow_config::{
-    BucketRights, CREATED_SECRET_PREFIX, Secret, describe_bucket_rights, validate_created_key,
+    BucketRights, CREATED_SECRET_PREFIX, Secret, describe_bucket_rights, redact_secrets,
+    validate_created_key,
 };
 use barrow_gateway::{Gateway, KeyCreationError, KeyRequest};
 use barrow_protocol::records::{AccessKeyRecord, ExpiryState, KeyDefinition};
@@ -109,7 +110,18 @@ impl CreateKey {
 }
 
 impl AdminApi {
+    /// Fails if an operator has given a secret as `key_id`, which every node would store and show.
+    pub(crate) fn refuse_secret(&self, key_id: &str) -> Result<()> {
+        if redact_secrets(key_id, &self.access_keys.borrow()) != key_id {
+            let message =
+                "This is a key's secret, not its id. `barrow admin list-keys` has the ids.";
+            return Err(ErrorCode::InvalidArgument.with_message(message));
+        }
+        Ok(())
+    }
+
     pub(crate) async fn create_key(&self, call: CreateKey, signer_id: &str) -> Result<NewKey> {
+        self.refuse_secret(&call.key_id)?;
         call.validate_arguments()
             .map_err(|reason| ErrorCode::InvalidArgument.with_message(reason))?;
         let CreateKey { key_id: id, buckets, lifetime } = call;
@@ -196,5 +208,27 @@ fn describe_key(definition: &KeyDefinition, state: KeyState) -> KeyDescription {
         expires: definition.get_expiry_time().map(format_time),
         created: Some(format_time(definition.created.wall)),
         created_by: Some(definition.creator.clone()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use barrow_protocol::records::ClockTimes;
+
+    use super::*;
+
+    #[test]
+    fn key_that_expires_after_the_year_9999_can_be_described() {
+        let time = Timestamp(252_000_000_000_000);
+        let definition = KeyDefinition {
+            id: "vendor".into(),
+            nonce: 0,
+            buckets: BucketRights::default(),
+            creator: "admin".into(),
+            created: ClockTimes { wall: time, counted: time },
+            lifetime: Some(MAX_LIFETIME),
+        };
+        let expiry = describe_key(&definition, KeyState::Active).expires;
+        assert_eq!(expiry.as_deref(), Some("9999-12-31T23:59:59Z"));
     }
 }

@@ -91,12 +91,14 @@ impl AdminHandler for AdminApi {
             Some(
                 GetNodeReport::NAME
                 | GetLayout::NAME
-                | GetClusterStatus::NAME
+                | GetTrafficHistory::NAME
+                | ChangeFaults::NAME,
+            ) => QuorumRequirement::Probe,
+            Some(
+                GetClusterStatus::NAME
                 | CheckStop::NAME
                 | GetSecretDigests::NAME
-                | GetTrafficHistory::NAME
-                | ListUploads::NAME
-                | ChangeFaults::NAME,
+                | ListUploads::NAME,
             ) => QuorumRequirement::Diagnostic,
             Some(FormatCluster::NAME | ResetRequest::NAME) => QuorumRequirement::Recovery,
             _ => QuorumRequirement::Required,
@@ -242,6 +244,12 @@ impl AdminApi {
             ),
             RevokeKey::NAME => {
                 let call: RevokeKey = decode_call(body)?;
+                if let Err(error) = self.refuse_secret(&call.key_id)
+                    // The id of an existing key may look like a secret.
+                    && !RevokeKey::is_known_key(&self.node, &call.key_id).await?
+                {
+                    return Err(error);
+                }
                 encode_reply::<RevokeKey>(call.execute(&self.node, signer_id).await?)
             }
             _ => Box::pin(retirement::route_call(self, name, body)).await,

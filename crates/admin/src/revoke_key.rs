@@ -19,14 +19,16 @@ impl AdminCall for RevokeKey {
 }
 
 impl RevokeKey {
+    pub(crate) async fn is_known_key(node: &Node, key_id: &str) -> Result<bool> {
+        Ok(node.gateway.check_known_revocations(key_id).is_err()
+            || node.administration.is_key_configured(key_id).await
+            || node.gateway.has_created_key(key_id).await?)
+    }
+
     /// `signer_id` is the admin key that signed the call.
     pub(crate) async fn execute(self, node: &Node, signer_id: &str) -> Result<()> {
         let Self { key_id, allows_unknown_key } = self;
-        if !(allows_unknown_key
-            || node.gateway.check_known_revocations(&key_id).is_err()
-            || node.administration.is_key_configured(&key_id).await
-            || node.gateway.has_created_key(&key_id).await?)
-        {
+        if !(allows_unknown_key || Self::is_known_key(node, &key_id).await?) {
             return Err(ErrorCode::InvalidArgument.with_message(format!(
                 "No reachable node has the access key {key_id:?}. To revoke a key that was \
                  removed from the configuration, add --unknown-key."

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{InvalidValue, UniqueValues, check_identifier};
-use crate::secret::{Secret, SecretSource};
+use crate::secret::{CREATED_SECRET_PREFIX, Secret, SecretSource};
 
 /// What an access key may do in a bucket. No right implies another. Created keys store the index of
 /// each variant, so add new ones at the end.
@@ -147,6 +147,21 @@ pub fn validate_created_key(id: &str, buckets: &BucketRights) -> Result<(), Stri
     let check_entry = |(pattern, rights): (&String, _)| check_pattern("--allow", pattern, rights);
     let result = check_identifier("ID", id).and_then(|()| buckets.iter().try_for_each(check_entry));
     result.map_err(|error| error.to_string())
+}
+
+/// Returns `text` without the secrets of `keys` and of all created keys, also where they are quoted.
+pub fn redact_secrets(text: &str, keys: &[AccessKey]) -> String {
+    const PLACEHOLDER: &str = "[secret]";
+    let mut text = text.to_owned();
+    for secret in keys.iter().map(|key| key.secret.expose_value()) {
+        let quoted_secret = secret.replace('\\', r"\\").replace('"', r#"\""#);
+        text = text.replace(secret, PLACEHOLDER).replace(&quoted_secret, PLACEHOLDER);
+    }
+    let pieces = text.split(CREATED_SECRET_PREFIX).enumerate().map(|(index, piece)| match index {
+        0 => piece,
+        _ => piece.trim_start_matches(|character: char| character.is_ascii_alphanumeric()),
+    });
+    Vec::from_iter(pieces).join(PLACEHOLDER)
 }
 
 pub(crate) fn validate_access_keys(keys: &[AccessKeyConfig]) -> Result<(), InvalidValue> {

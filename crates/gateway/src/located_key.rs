@@ -1,5 +1,6 @@
 //! Typed access to a key's register on one set.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
@@ -9,7 +10,7 @@ use barrow_runtime::Environment;
 use barrow_set_client::{Retry, SetClient};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId, UploadRef};
 
-use crate::signer::{check_signer, poll_revocations};
+use crate::signer::{check_signer, commit_as_signer};
 
 /// No further attempt of a change that loses races against other requests starts after this long.
 pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,11 +89,8 @@ impl LocatedKey {
             }
         };
         let Self { set, register, .. } = self;
-        tokio::select! {
-            biased;
-            result = set.change_key_record_with_fence(*register, fence, change_unless_moved) => result?,
-            never = poll_revocations(set.id) => match never {},
-        }
+        let commit = pin!(set.change_key_record_with_fence(*register, fence, change_unless_moved));
+        commit_as_signer(set.id, commit).await?
     }
 }
 

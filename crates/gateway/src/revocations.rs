@@ -15,9 +15,11 @@ use barrow_set_client::{Cluster, SetClient};
 use barrow_types::encoding::Versioned;
 use barrow_types::{MemberSet, READ_QUORUM, RegisterId, SET_SIZE, SetId};
 use futures::{StreamExt, TryFutureExt};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster_records::ClusterRecord;
 use crate::locate::SILENCE_TIMEOUT;
+use crate::signer::REFRESH_INTERVAL;
 use crate::state::Gateway;
 
 #[derive(Debug, thiserror::Error)]
@@ -128,7 +130,10 @@ impl Gateway {
         let mut record = self.get_known_revocations();
         record.key_ids.insert(key_id.to_owned());
         self.revocations.merge_record(&record);
-        self.commit_record(&(), &record).await.map(drop).map_err(convert_error)
+        self.commit_record(&(), &record).await.map_err(convert_error)?;
+        // After this, no change begins on the basis of an earlier read.
+        sleep(REFRESH_INTERVAL).await;
+        Ok(())
     }
 
     /// Returns after a read of `set` that started after this call. Concurrent calls share one.
@@ -139,7 +144,7 @@ impl Gateway {
 
     async fn read_revocations(&self, set: &SetClient) -> Result<(), StoreError> {
         let state = &self.revocations;
-        let known_digest = state.list.lock().1;
+        let (known_digest, start) = (state.list.lock().1, Instant::now());
         let mut replies = set.call_members(MemberSet::ALL, &ReadRevocations { known_digest });
         let (mut voter_count, mut failure_count) = (0, 0);
         let available_count = loop {
@@ -154,6 +159,8 @@ impl Gateway {
                 None => break voter_count,
             }
             if voter_count == READ_QUORUM {
+                let mut read_at = state.read_at.lock();
+                *read_at = read_at.max(Some(start));
                 return Ok(());
             } else if SET_SIZE - failure_count < READ_QUORUM {
                 break SET_SIZE - failure_count;

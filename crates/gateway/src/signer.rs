@@ -1,7 +1,10 @@
-//! Refuses the change of a key whose signer is revoked while the change waits for its turn.
+//! Refuses the changes of a request whose access key has been revoked since its arrival.
+//!
+//! Every change of an object, a bucket or an access key begins in [`commit_as_signer`]. That needs a
+//! read of the revocations from the last [`REFRESH_INTERVAL`], and a revocation waits for as long
+//! before it returns. So no change begins after that, however long its request has waited.
 
-use std::convert::Infallible;
-use std::future::pending;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::state::Gateway;
 
-const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 
 tokio::task_local! {
     static SIGNER: Option<Signer>;
@@ -25,13 +28,24 @@ struct Signer {
 }
 
 impl Gateway {
-    /// Runs `work`, whose changes of keys fail once `key_id` is revoked. Spawned tasks are exempt.
+    /// Runs `work`, whose changes fail once `key_id` is revoked. Spawned tasks are exempt.
     pub fn run_as_signer<F: Future>(
         self: &Arc<Self>,
         key_id: Option<&str>,
         work: F,
     ) -> impl Future<Output = F::Output> + use<F> {
         SIGNER.scope(key_id.map(|id| Signer { gateway: self.clone(), key_id: id.into() }), work)
+    }
+
+    /// Returns once `key_id` is revoked, also on a node that gets no other request.
+    pub async fn wait_for_revocation(&self, key_id: &str) -> StoreError {
+        loop {
+            sleep(REFRESH_INTERVAL).await;
+            _ = self.refresh_revocations(None).await;
+            if let Err(error) = self.check_known_revocations(key_id) {
+                return error;
+            }
+        }
     }
 }
 
@@ -44,12 +58,29 @@ pub(crate) fn check_signer() -> Result<(), StoreError> {
     find_signer().map_or(Ok(()), |signer| signer.gateway.check_known_revocations(&signer.key_id))
 }
 
-/// Keeps [`check_signer`] up to date, also on a node that gets no other request.
-pub(crate) async fn poll_revocations(preferred_set: SetId) -> Infallible {
-    let Some(Signer { gateway, .. }) = find_signer() else { return pending().await };
-    loop {
-        sleep(REFRESH_INTERVAL).await;
-        // If no set can be read, the change fails too.
-        _ = Box::pin(gateway.refresh_revocations(Some(preferred_set))).await;
+/// Runs `commit`, which changes a register of `set`, unless the request's access key is revoked. It
+/// may wait for its turn, so it should call [`check_signer`] when that has come.
+pub(crate) async fn commit_as_signer<T>(
+    set: SetId,
+    commit: Pin<&mut impl Future<Output = Result<T, StoreError>>>,
+) -> Result<T, StoreError> {
+    let Some(Signer { gateway, .. }) = find_signer() else { return commit.await };
+    // If no set can be read, the change fails too.
+    let refresh = async || _ = Box::pin(gateway.refresh_revocations(Some(set))).await;
+    let read_at = *gateway.revocations.read_at.lock();
+    if read_at.is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL) {
+        refresh().await;
+    }
+    check_signer()?;
+    let poll_revocations = async {
+        loop {
+            sleep(REFRESH_INTERVAL).await;
+            refresh().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = commit => result,
+        never = poll_revocations => never,
     }
 }

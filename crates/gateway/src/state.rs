@@ -101,6 +101,8 @@ pub struct KnownRevocations {
     /// The list and, unless it is empty, the SHA-256 of its stored form.
     pub list: Mutex<(RevocationRecord, Option<[u8; 32]>)>,
     pub reads: Mutex<BTreeMap<SetId, Arc<SharedRead>>>,
+    /// The start of the latest read that has succeeded.
+    pub read_at: Mutex<Option<Instant>>,
 }
 
 impl KnownRevocations {

@@ -7,12 +7,16 @@ use crate::error::Result;
 use crate::response::Response;
 
 /// Whether an admin call needs a set with a quorum to learn the revoked keys from.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum QuorumRequirement {
     Required,
     /// The call restores a quorum. Without one, the handler must authorize it by other means.
     Recovery,
-    /// Like `Recovery`, and the call must not wait for the disks that do not answer.
+    /// Like `Recovery`, for a call that only reads.
     Diagnostic,
+    /// Like `Diagnostic`, but the call does not wait for slow disks, which may know that its key is
+    /// revoked. So it must reveal no name of a bucket, object or key.
+    Probe,
 }
 
 /// What an admin call does, which decides who may make it and whether it is audited.

@@ -12,6 +12,7 @@ use barrow_types::SetId;
 use http::header::USER_AGENT;
 use tokio::time::{Instant, timeout_at};
 
+use crate::deadlines::REQUEST_TIMEOUT;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
@@ -31,6 +32,9 @@ impl Request {
             PutObject | CopyObject | UploadPart | UploadPartCopy => return Ok(None),
             GetObject => &pools.reads,
             CompleteMultipartUpload | AbortMultipartUpload => &pools.completions,
+            ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads => {
+                &pools.listings
+            }
             _ => &pools.metadata,
         };
         let set = self.get_gateway().get_last_owner(&self.target, self.get_upload_id().ok()).set.id;
@@ -41,6 +45,10 @@ impl Request {
             CompleteMultipartUpload | AbortMultipartUpload => {
                 self.wait_for_read(deadline, || self.check_upload_quorum()).await?;
                 self.wait_for_revocations(deadline).await?;
+            }
+            ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads => {
+                self.wait_for_listing(|| self.refresh_revocations()).await?;
+                self.check_known_revocations()?;
             }
             _ => self.read_with_timeout(MIN_START_TIMEOUT, self.check_revocations()).await?,
         }
@@ -87,6 +95,19 @@ impl Request {
         let reading =
             Box::pin(self.get_gateway().retry_during_outage("a read", deadline, None, read));
         self.run_unless_isolated(reading).await?.map_err(S3Error::from_failed_wait)
+    }
+
+    /// Repeats a `read` of a listing during a short outage. s5cmd and mc use up their attempts within
+    /// seconds, and then take the bucket for empty.
+    pub async fn wait_for_listing<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let retry = self.get_queue_deadline().min(self.arrival + SHORT_QUEUE_TIMEOUT);
+        let deadlines = OutageDeadlines { retry, cancellation: self.arrival + REQUEST_TIMEOUT };
+        let reading =
+            Box::pin(self.get_gateway().retry_during_outage("a listing", deadlines, None, read));
+        Ok(self.run_unless_isolated(reading).await??)
     }
 
     /// Like [`Self::check_revocations`], but waits until `deadline` for a set that can answer.

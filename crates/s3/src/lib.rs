@@ -23,6 +23,7 @@
 //! `outbound` has the HTTP clients of webhooks and remotes.
 //! `protocol` holds the text formats of headers and documents, and does no I/O.
 
+mod admin_call;
 mod admin_handler;
 mod admission;
 mod audit;

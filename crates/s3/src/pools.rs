@@ -18,6 +18,8 @@ pub(crate) struct Pools {
     pub read_credits: ReadCredits,
     /// Complete and Abort.
     pub completions: Pool,
+    /// Listings need every set, so during an outage all of them wait.
+    pub listings: Pool,
     /// Every other S3 operation.
     pub metadata: Pool,
     pub admin: Pool,
@@ -40,6 +42,7 @@ impl Pools {
             reads: create_pool("read", 512, 2048),
             read_credits: ReadCredits::default(),
             completions: create_pool("completion", 128, 1024),
+            listings: create_pool("listing", 128, 2048),
             metadata: create_pool("metadata", 128, 2048),
             admin: create_pool("admin", 64, 256),
             monitoring: create_pool("monitoring", 64, 256),

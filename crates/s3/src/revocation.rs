@@ -11,18 +11,15 @@ use barrow_protocol::StoreError;
 use barrow_set_client::Retry;
 use barrow_types::SetId;
 use futures::{Stream, TryStreamExt, stream};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::admin_handler::QuorumRequirement;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::pools::SHORT_QUEUE_TIMEOUT;
 use crate::request::Request;
 
-/// How long a diagnostic call waits for the revocations.
-const DIAGNOSTIC_REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 /// A change takes about this long to commit anyway, so a small one needs no second check.
 const MAX_WRITE_CHECK_AGE: Duration = Duration::from_millis(10);
-const MAX_DOWNLOAD_CHECK_AGE: Duration = Duration::from_secs(1);
+const MAX_READ_CHECK_AGE: Duration = Duration::from_secs(1);
 
 /// A check of an access key that has passed, and that can be repeated.
 #[derive(Clone)]
@@ -38,6 +35,10 @@ impl KeyCheck {
         self.repeat_if_older(MAX_WRITE_CHECK_AGE).await
     }
 
+    pub async fn repeat_before_read(&mut self) -> Result<()> {
+        self.repeat_if_older(MAX_READ_CHECK_AGE).await
+    }
+
     /// Ends `chunks` with an error once the key is revoked.
     pub fn guard_download<T>(
         self,
@@ -45,7 +46,7 @@ impl KeyCheck {
     ) -> impl Stream<Item = Result<T>> {
         stream::try_unfold((self, chunks), |(mut check, mut chunks)| async move {
             let Some(chunk) = chunks.try_next().await? else { return Ok(None) };
-            check.repeat_if_older(MAX_DOWNLOAD_CHECK_AGE).await?;
+            check.repeat_before_read().await?;
             Ok(Some((chunk, (check, chunks))))
         })
     }
@@ -97,25 +98,6 @@ impl Request {
     pub async fn refresh_revocations(&self) -> Result<(), StoreError> {
         self.get_gateway().refresh_revocations(self.find_object_set()).await?;
         self.get_gateway().check_suspension(&self.access_key.id)
-    }
-
-    /// Like [`Self::check_revocations`], but the calls that an operator needs while no set has a
-    /// quorum are checked against the disks that answer.
-    pub async fn check_admin_revocations(&self) -> Result<()> {
-        let refresh = self.get_gateway().refresh_revocations(None);
-        match self.service.admin.get_quorum_requirement(self.head.uri.path()) {
-            QuorumRequirement::Diagnostic => {
-                if let Ok(Ok(())) = timeout(DIAGNOSTIC_REFRESH_TIMEOUT, refresh).await {
-                    self.get_gateway().check_suspension(&self.access_key.id)?;
-                }
-            }
-            QuorumRequirement::Recovery => _ = refresh.await,
-            QuorumRequirement::Required => {
-                refresh.await?;
-                self.get_gateway().check_suspension(&self.access_key.id)?;
-            }
-        }
-        self.check_known_revocations()
     }
 }
 

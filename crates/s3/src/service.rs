@@ -73,7 +73,8 @@ impl Service {
 
         let requester = Requester { set: None, client: exchange.connection.client.ip() };
         let cors_headers = self.find_cors_headers(&head, requester);
-        let result = self.route_request(head, payload, requester, &mut exchange);
+        let profile = ClientProfile::from_headers(&head.headers);
+        let result = self.route_request(head, payload, requester, profile, &mut exchange);
         let (result, cors_headers) = tokio::join!(result.instrument(span.clone()), cors_headers);
         span.in_scope(|| exchange.record_outcome(&result));
         exchange.audit.record_response(&result);
@@ -84,7 +85,8 @@ impl Service {
         // Older versions of botocore take a status that replaces `100 Continue` for that of the
         // connection's next response too.
         let may_omit_continue = expects_empty_continue && result.is_err();
-        let mut response = result.unwrap_or_else(|error| error.into_response(id));
+        let mut response =
+            result.unwrap_or_else(|error| profile.adapt_error(error).into_response(id));
         response.headers_mut().extend(cors_headers);
         response.set_header("x-amz-request-id", id);
         response.set_header(SERVER, "Barrow");
@@ -128,6 +130,7 @@ impl Service {
         mut head: Parts,
         mut payload: Payload,
         requester: Requester,
+        profile: &'static ClientProfile,
         exchange: &mut Exchange,
     ) -> Result<Response> {
         let admit_response = |response| {
@@ -189,7 +192,7 @@ impl Service {
             id,
             arrival,
             client: requester.client,
-            profile: ClientProfile::from_headers(&head.headers),
+            profile,
             head,
             query,
             target,
@@ -208,12 +211,7 @@ impl Service {
             revocation?;
             authorize_admin_call(&request.access_key, access)?;
             let _permit = self.pools.admin.acquire_permit(requester, exchange.arrival).await?;
-            let body = payload.receive_document(&request).await?;
-            request.check_admin_revocations().await?;
-            return admit_response(
-                self.admin.handle_request(&request.head, &body, &request.access_key.id).await?,
-            )
-            .await;
+            return admit_response(request.run_admin_call(payload).await?).await;
         }
 
         let operation = revocation.and(select_operation(&request))?;

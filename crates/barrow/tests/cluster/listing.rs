@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use barrow_client::{Client, Method, Request, StatusCode};
 use barrow_testkit::Cluster;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
+use crate::flow_control::create_client_without_retries;
 use crate::{BUCKET, configure_cluster, start_cluster_with};
 
 #[derive(Default, Deserialize)]
@@ -132,4 +134,35 @@ async fn uploads_are_paged_by_key_and_upload_id() -> Result<()> {
         assert_eq!(actual, expected, "limit {limit}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn listings_wait_for_a_short_outage_and_delay_no_create_on_another_set() -> Result<()> {
+    let builder = configure_cluster().with_nodes(8).with_disks_per_node(3);
+    let (cluster, client) = start_cluster_with(builder).await?;
+    let mut key_of_set_0 = String::new();
+    for key in (0..).map(|index| format!("master-{index}")) {
+        let upload = client.create_upload(BUCKET, &key).await?;
+        let inspection = cluster.inspect_upload(&upload).await?;
+        if inspection["set"] == 0 && inspection["home"] == 0 {
+            key_of_set_0 = key;
+            break;
+        }
+    }
+    let disks = cluster.get_status().await?["sets"][1]["disks"].take();
+    let disks = Vec::from_iter(disks.as_array().unwrap()[..5].iter().flat_map(|id| id.as_str()));
+    for disk in &disks {
+        cluster.set_fault(disk, "--error-rate 1").await?;
+    }
+
+    let client = &create_client_without_retries(&cluster)?;
+    let request = &Request::for_object(Method::GET, BUCKET, "").with_query("list-type", "2");
+    let create_and_end_outage = async {
+        // If the listings need longer to get their permits, Create only finds more free ones.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        client.create_upload(BUCKET, &key_of_set_0).await?;
+        cluster.clear_fault("all").await
+    };
+    let listings = async { Ok(try_join_all((0..500).map(|_| client.send(request))).await?) };
+    tokio::try_join!(listings, create_and_end_outage).map(drop)
 }

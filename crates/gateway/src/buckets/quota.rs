@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
+use barrow_protocol::records::BucketRecord;
 use barrow_set_client::Retry;
 
 use crate::state::Gateway;
@@ -24,8 +25,8 @@ impl Gateway {
             // While a set is unavailable, this fails before the change has any effect.
             self.store_on_sets(&bucket.active_sets, &bucket.name, &record).await?;
             let revision = record.get_revision();
-            let stored =
-                bucket.change_home(|record| record.change_quota(revision, quota_bytes)).await?;
+            let change = |record: &mut BucketRecord| record.change_quota(revision, quota_bytes);
+            let stored = bucket.change_home_in_order(&record, None, change).await?;
             if stored.get_quota_bytes() == quota_bytes {
                 break stored;
             }

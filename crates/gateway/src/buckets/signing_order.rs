@@ -1,13 +1,16 @@
-//! Refuses a delayed change of a bucket in the swap that would begin it.
+//! Refuses a delayed or unauthorized change of a bucket in the swap that would begin it.
 //!
 //! Release 0.4.0 kept a bucket's [`SigningOrder`] in the record of the bucket's empty key, which no
 //! object can have. The next change of such a bucket copies the order into the bucket's own record.
+
+use std::pin::pin;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{BucketRecord, BucketSignature, Invocation, SigningOrder};
 use barrow_types::{ObjectKey, RegisterId};
 
 use super::LocatedBucket;
+use crate::signer::{check_signer, commit_as_signer};
 
 /// Identifies the request for a change of a bucket.
 #[derive(Clone)]
@@ -25,7 +28,8 @@ impl From<Option<Invocation>> for BucketCall {
 
 impl LocatedBucket<'_> {
     /// Applies `change` to the home's record, and returns the result. It fails if the request with
-    /// `signature` is stale, and has no effect if the home has advanced beyond `record`.
+    /// `signature` is stale or its key is revoked. It has no effect if the home has advanced beyond
+    /// `record`, or if the key is revoked while it waits.
     pub(super) async fn change_home_in_order(
         &self,
         record: &BucketRecord,
@@ -33,11 +37,13 @@ impl LocatedBucket<'_> {
         change: impl Fn(&mut BucketRecord) + Send + Sync,
     ) -> Result<BucketRecord, StoreError> {
         let change_if_current = |stored: &mut BucketRecord| {
-            if stored.get_revision() == record.get_revision() {
+            if stored.get_revision() == record.get_revision() && check_signer().is_ok() {
                 change(stored);
             }
         };
-        let Some(signature) = signature else { return self.change_home(change_if_current).await };
+        let Some(signature) = signature else {
+            return commit_as_signer(self.home.id, pin!(self.change_home(change_if_current))).await;
+        };
         let initial_order = match record.get_signing_order() {
             Some(order) => order.clone(),
             None => self.read_order_of_empty_key(record).await?,
@@ -46,8 +52,8 @@ impl LocatedBucket<'_> {
             let result = stored.apply_in_order(signature, &initial_order, change_if_current);
             Ok(result.map(|()| stored.clone()))
         };
-        let result = self.home.change_register(RegisterId::for_bucket(&self.name), apply).await?;
-        result.or(Err(StoreError::StaleRequest))
+        let commit = pin!(self.home.change_register(RegisterId::for_bucket(&self.name), apply));
+        commit_as_signer(self.home.id, commit).await?.or(Err(StoreError::StaleRequest))
     }
 
     async fn read_order_of_empty_key(

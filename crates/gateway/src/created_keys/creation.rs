@@ -1,5 +1,6 @@
 //! Gives an id to a new key, and stores the key on every set.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use barrow_config::{BucketRights, Secret};
@@ -10,6 +11,7 @@ use barrow_types::mark_rare_branch;
 use futures::future::try_join_all;
 
 use super::encryption::encrypt_secret;
+use crate::signer::commit_as_signer;
 use crate::state::Gateway;
 
 /// The caller has validated the id and the rights.
@@ -61,7 +63,8 @@ impl Gateway {
                 stored.clone_from(&record);
             }
         };
-        let decision = self.change_record(&deciding_set, &definition.id, propose).await;
+        let decide = async { Ok(self.change_record(&deciding_set, &definition.id, propose).await) };
+        let decision = commit_as_signer(deciding_set.id, pin!(decide)).await?;
         if decision.map_err(KeyCreationError::Incomplete)?.definition != record.definition {
             mark_rare_branch!("a concurrent creation takes the id of an access key");
             return Err(KeyCreationError::TakenId);

@@ -1,6 +1,7 @@
 //! ListObjects, ListObjectsV2, ListObjectVersions and ListMultipartUploads.
 
 use barrow_gateway::{ListEntry, ListPage, ListRequest, ListedVersion};
+use barrow_protocol::StoreError;
 use barrow_protocol::records::ObjectSummary;
 use barrow_signature::encode_path;
 use barrow_types::UploadId;
@@ -17,9 +18,20 @@ use crate::protocol::xml::{XmlWriter, is_representable};
 use crate::request::Request;
 use crate::response::{Response, respond_with_xml};
 
+/// Waits through a short outage, during which the request's key may be revoked.
+async fn read_page<T, F: Future<Output = Result<T, StoreError>>>(
+    request: &Request,
+    read: impl Fn() -> F,
+) -> Result<T> {
+    let mut key_check = request.record_key_check();
+    let page = request.wait_for_listing(read).await?;
+    key_check.repeat_before_read().await?;
+    Ok(page)
+}
+
 pub async fn list_objects(request: &Request) -> Result<Response> {
     let listing = Listing::parse(request, "marker", "max-keys")?;
-    let page = request.get_gateway().list_objects(&listing.request).await?;
+    let page = read_page(request, || request.get_gateway().list_objects(&listing.request)).await?;
     let ListRequest { bucket, prefix, start_after, limit, .. } = &listing.request;
 
     let mut xml = XmlWriter::new("ListBucketResult");
@@ -55,7 +67,7 @@ pub async fn list_objects_v2(request: &Request) -> Result<Response> {
         listing.request.start_after =
             name.ok_or_else(|| S3Error::from_invalid_value("continuation-token", token))?;
     }
-    let page = request.get_gateway().list_objects(&listing.request).await?;
+    let page = read_page(request, || request.get_gateway().list_objects(&listing.request)).await?;
 
     let mut xml = XmlWriter::new("ListBucketResult");
     xml.add_element("Name", &listing.request.bucket);
@@ -91,7 +103,8 @@ pub async fn list_object_versions(request: &Request) -> Result<Response> {
         let message = "version-id-marker needs a key-marker.";
         return Err(ErrorCode::InvalidArgument.with_message(message));
     }
-    let page = request.get_gateway().list_versions(&listing.request, marker).await?;
+    let page = read_page(request, || request.get_gateway().list_versions(&listing.request, marker))
+        .await?;
 
     let mut xml = XmlWriter::new("ListVersionsResult");
     xml.add_element("Name", &listing.request.bucket);
@@ -129,8 +142,10 @@ pub async fn list_uploads(request: &Request) -> Result<Response> {
     let listing = Listing::parse(request, key_name, "max-uploads")?;
     let id_text = request.query.get_value(id_name).unwrap_or_default();
     let id_marker = (!id_text.is_empty()).then(|| id_text.parse::<UploadId>()).transpose();
-    let id_marker = id_marker.map_err(|_| S3Error::from_invalid_value(id_name, id_text));
-    let page = request.get_gateway().list_uploads(&listing.request, id_marker?).await?;
+    let id_marker = id_marker.map_err(|_| S3Error::from_invalid_value(id_name, id_text))?;
+    let page =
+        read_page(request, || request.get_gateway().list_uploads(&listing.request, id_marker))
+            .await?;
 
     let mut xml = XmlWriter::new("ListMultipartUploadsResult");
     xml.add_element("Bucket", &listing.request.bucket);

@@ -86,10 +86,11 @@ impl Payload {
         Ok(UploadSource::new(request, self.into_body(request, monitor)?, origin))
     }
 
-    /// Like [`Self::receive_document`], but fails if the access key was revoked meanwhile.
+    /// Like [`Self::receive_document`], but audits it, and fails if the access key was revoked meanwhile.
     pub async fn read_document(self, request: &Request) -> Result<Bytes> {
         let mut key_check = request.record_key_check();
         let document = self.receive_document(request).await?;
+        request.audit.lock_fields().set_document(&document);
         key_check.repeat_before_write().await?;
         Ok(document)
     }
@@ -101,7 +102,6 @@ impl Payload {
             let message = format!("The document exceeds {MAX_BUFFERED_SIZE} bytes.");
             ErrorCode::MaxMessageLengthExceeded.with_message(message)
         })?;
-        request.audit.lock_fields().set_document(&document);
         Ok(document)
     }
 

@@ -11,6 +11,7 @@ use barrow_protocol::records::IdReuse;
 use http::HeaderMap;
 
 use super::headers::HeaderMapExt;
+use crate::error::{ErrorCode, S3Error};
 use crate::pools::SHORT_QUEUE_TIMEOUT;
 
 /// Below the 6 s after which the SDK for Rust abandons a body that is not being read.
@@ -46,6 +47,8 @@ pub struct ClientProfile {
     pub compares_milliseconds: bool,
     /// It decodes the `Prefix` in the result of ListObjects with `encoding-type=url`.
     pub decodes_listed_prefix: bool,
+    /// It takes a listing that fails for an empty one, unless the code is `AccessDenied`.
+    pub needs_access_denied: bool,
 }
 
 const UNKNOWN: ClientProfile = ClientProfile {
@@ -60,6 +63,7 @@ const UNKNOWN: ClientProfile = ClientProfile {
     needs_raw_metadata: false,
     compares_milliseconds: false,
     decodes_listed_prefix: true,
+    needs_access_denied: false,
 };
 
 /// This is s3cmd, or any client behind a proxy that removes the header.
@@ -117,7 +121,12 @@ const PROFILES: &[(&[&str], ClientProfile)] = &[
     // Version 1 sends no ids. s5cmd is built on it, and adds no name of its own.
     (
         &["aws-sdk-go/"],
-        ClientProfile { detects_late_errors: true, compares_milliseconds: true, ..UNKNOWN },
+        ClientProfile {
+            detects_late_errors: true,
+            compares_milliseconds: true,
+            needs_access_denied: true,
+            ..UNKNOWN
+        },
     ),
     (&["aws-sdk-java"], ClientProfile { max_queue_time: SHORT_QUEUE_TIMEOUT, ..AWS_SDK }),
     (&["aws-sdk-kotlin"], AWS_SDK),
@@ -145,6 +154,19 @@ impl ClientProfile {
         };
         let row = PROFILES.iter().find(|(names, _)| names.iter().all(has_product));
         row.map_or(&UNKNOWN, |(_, profile)| profile)
+    }
+
+    /// Gives a refusal of the client's credentials a code that it understands.
+    pub fn adapt_error(&self, error: S3Error) -> S3Error {
+        use ErrorCode::*;
+        match error.code {
+            InvalidAccessKeyId | SignatureDoesNotMatch | RequestTimeTooSkewed
+                if self.needs_access_denied =>
+            {
+                S3Error { code: AccessDenied, ..error }
+            }
+            _ => error,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! `barrow admin revoke-key`. Every node keeps the revoked key in its configuration file.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use barrow_client::{Client, Content, Method, Request};
@@ -10,8 +10,11 @@ use barrow_testkit::{Cluster, Network, Signal, wait_until};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
 use super::access::add_key_with_rights;
+use super::audit_log::{read_logs, wait_for_line};
 use super::privileges::build_copy;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
@@ -405,4 +408,116 @@ async fn changes_that_wait_for_a_busy_key_are_refused_after_the_revocation() -> 
         Ok(true)
     })
     .await
+}
+
+#[tokio::test]
+async fn rule_whose_trial_outlasts_the_revocation_is_not_installed() -> Result<()> {
+    let webhook = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("'http://{}/'", webhook.local_addr()?);
+    let settings = [("webhooks.pipeline.url", &*url), ("webhooks.pipeline.buckets", "'*'")];
+    let (cluster, admin) = start_small_cluster(&settings).await?;
+    add_key(&cluster).await?;
+    let rules = "<NotificationConfiguration><QueueConfiguration>\
+                 <Queue>arn:barrow:sqs::pipeline:webhook</Queue><Event>s3:ObjectCreated:*</Event>\
+                 </QueueConfiguration></NotificationConfiguration>";
+    let client = create_key_client(&cluster, 2)?;
+    let revoke_during_trial = async {
+        let (mut connection, _) = webhook.accept().await?;
+        connection.read_u8().await?;
+        cluster.run_command(&["admin", "revoke-key", KEY_ID]).await?;
+        connection.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await?;
+        anyhow::Ok(connection)
+    };
+    let (result, connection) =
+        tokio::join!(client.configure_bucket(BUCKET, "notification", rules), revoke_during_trial);
+    connection?;
+    assert_eq!(get_code(result), REFUSAL);
+    let request = build_request(Method::GET, "").with_query("notification", "");
+    assert!(!str::from_utf8(&admin.send(&request).await?.body)?.contains("pipeline"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn long_admin_call_ends_with_the_revocation() -> Result<()> {
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    add_key(&cluster).await?;
+    admin.put_object(BUCKET, "master", Content::new(1, 16 * MIB)).await?;
+    cluster.wait_until_healthy().await?;
+    cluster.set_fault("all", "--bandwidth 50kB").await?;
+    let client = create_key_client(&cluster, 2)?.with_options(|it| it.max_attempts = 1)?;
+    let call = json!({"key": {"bucket": BUCKET, "key": "master"}});
+    let request = Request::new(Method::POST, "/_barrow/admin/verify").with_body(call.to_string());
+    let is_reading =
+        || async { Ok(cluster.get_metrics().await?.sum_values("barrow_disk_backlog_bytes") > 0.0) };
+    let revoke_during_call = async {
+        wait_until("the call reads", is_reading).await?;
+        cluster.run_command(&["admin", "revoke-key", KEY_ID]).await
+    };
+    let (result, revocation) = tokio::join!(client.send(&request), revoke_during_call);
+    revocation?;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("The command was stopped"), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_with_an_old_file_waits_for_slow_peers_before_it_names_uploads() -> Result<()> {
+    /// After this, a node can no longer tell slow peers from dead ones.
+    const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+    repeat_until_conclusive("the peers answer within the handshake timeout", async || {
+        let builder = configure_cluster().with_nodes(4).with_disks_per_node(3);
+        let (mut cluster, _) = start_cluster_with(builder).await?;
+        cluster.kill_node(3).await?;
+        let old_path = cluster.config_path.with_file_name("old.toml");
+        fs::copy(&cluster.config_path, &old_path)?;
+        let argument = cluster.nodes[3].command.iter_mut().find(|it| it.starts_with("--config="));
+        *argument.unwrap() = format!("--config={}", old_path.display());
+        add_key(&cluster).await?;
+        cluster.run_command(&["admin", "revoke-key", &cluster.credentials.access_key]).await?;
+
+        (0..3).for_each(|index| cluster.pause_node(index));
+        let start = Instant::now();
+        let client = cluster.create_node_client(3);
+        let request =
+            Request::new(Method::GET, "/_barrow/admin/uploads").with_body(r#"{"limit": 1}"#);
+        let call_beside_slow_peers = async {
+            let is_listening = || async { Ok(cluster.get_node_metrics(3).await.is_ok()) };
+            wait_until("the node listens", is_listening).await?;
+            let resume_peers = async {
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                (0..3).for_each(|index| cluster.resume_node(index));
+            };
+            Ok(get_code(tokio::join!(client.send(&request), resume_peers).0))
+        };
+        let ((), code) = tokio::try_join!(cluster.start_node(3), call_beside_slow_peers)?;
+        assert!(code == REFUSAL || start.elapsed() >= HANDSHAKE_TIMEOUT, "{code}");
+        Ok(code == REFUSAL)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn secret_in_place_of_an_id_is_refused_and_not_logged() -> Result<()> {
+    const CREATED_SECRET: &str = "barrow-sk-0123456789abcdefghijABCDEFGHIJ";
+    let (cluster, admin) = start_small_cluster(&[]).await?;
+    add_key(&cluster).await?;
+    for secret in [SECRET, CREATED_SECRET] {
+        for arguments in [
+            &["admin", "revoke-key", secret][..],
+            &["admin", "revoke-key", secret, "--unknown-key"],
+            &["admin", "create-key", secret, "--allow=masters=read"],
+        ] {
+            let error = get_command_error(&cluster, arguments).await?;
+            assert!(error.contains("secret, not its id"), "{error}");
+        }
+    }
+    for index in 0..3 {
+        let key = format!("last of node {index}");
+        admin.put_object(BUCKET, &key, "content").await?;
+        cluster.create_node_client(index).delete_object(BUCKET, &key).await?;
+        wait_for_line(&cluster, json!({"operation": "DeleteObject", "key": key})).await?;
+    }
+    let logs = read_logs(&cluster)?;
+    assert!(logs.contains("[secret]") && !logs.contains(SECRET) && !logs.contains(CREATED_SECRET));
+    Ok(())
 }
