@@ -20,6 +20,7 @@ REPORTED_METRIC_PREFIXES = (
     "disk_exclusions_total",
     "disk_fsync_group",
     "hints_",
+    "write_deferred",
     "write_dropped",
     "write_skipped",
     "write_hedged",
@@ -86,6 +87,11 @@ class BarrowCluster(Cluster):
     def run_admin(self, *arguments: str, check: bool = True) -> str:
         config_path = self.directory / "cluster.toml"
         return run_command(self.binary, "admin", *arguments, "--config", config_path, check=check)
+
+    def inject_disk_fault(self, *options: str) -> None:
+        """Apply `options` of `barrow fault set` to every disk."""
+        command = [self.binary, "fault", "set", "--disk", "all", *options]
+        run_command(*command, "--config", self.directory / "cluster.toml")
 
     def read_metrics(self) -> dict[str, float]:
         """Return the counters of REPORTED_METRIC_PREFIXES. Needs a cluster without TLS."""

@@ -110,7 +110,9 @@ class HardDiskSet(DiskSet):
         return disk
 
     def list_healthy_disks(self) -> list[HardDisk]:
-        return [disk for index, disk in enumerate(self.disks) if index not in self.faulty_indexes]
+        """Return the disks that have had no fault, or all live ones once there is none."""
+        disks = [disk for index, disk in enumerate(self.disks) if index not in self.faulty_indexes]
+        return disks or self.list_live_disks()
 
     def list_live_disks(self) -> list[HardDisk]:
         return [disk for index, disk in enumerate(self.disks) if index != self.dead_index]

@@ -16,7 +16,7 @@ class Variant:
     load_arguments: str
     storage: str = "faultfs"
     part_size: int = 8 * MIB
-    # Any of "dead" and "trickle"; on faultfs also "straggle", and on hddsim "moving" and "aged".
+    # Any of "dead", "trickle" and "straggle"; on hddsim also "moving" and "aged".
     faults: tuple[str, ...] = ()
     # Permits per node to run with; 0 selects the system's default admission.
     permits: tuple[int, ...] = (0,)

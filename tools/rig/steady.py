@@ -34,6 +34,7 @@ INGEST_MARGIN_S = 3
 EVICTION_INTERVAL_S = 3
 # 30 GB/s of ingest on 576 disks.
 PEAK_DISK_BYTES_PER_S = 78_125_000
+STRAGGLE_FAULT = ("--straggle-rate", "0.03", "--straggle-delay", "3s")
 LOAD = "--clients 8 --parts 32-96 --masters-per-client 100 --stagger --max-attempts 3 --readers 8"
 LOAD_FIELD_PATTERN = re.compile(r"^masters_|_ms$|_count$|^(attempts_per_part|errors|probes|s3load)")
 
@@ -53,6 +54,7 @@ VARIANTS = dict(
         define_variant("degraded", "--concurrent-readers 3", ("dead", "trickle")),
         define_variant("readers", "--concurrent-readers 3"),
         define_variant("moving-slow", faults=("trickle", "moving")),
+        define_variant("straggle", faults=("straggle",)),
         define_variant("aged", faults=("aged",)),
         # The defaults of the AWS CLI.
         define_variant("small-parts", "--parts 256-768 --parts-in-flight 10", part_size=8 * MIB),
@@ -116,6 +118,10 @@ class SteadyRun:
         options = self.options
         report: Report = {}
         self.disk_set.apply_faults(is_throttled=True)
+        if "straggle" in self.run.variant.faults:
+            # hddsim has no files, so the nodes delay the writes themselves.
+            assert isinstance(self.run.cluster, BarrowCluster)
+            self.run.cluster.inject_disk_fault(*STRAGGLE_FAULT)
         self.load.start_phase()
         with self.disk_set.move_slow_disk(self.run.seed):
             if self.replaces_disk:
@@ -253,6 +259,8 @@ def parse_steady_options() -> argparse.Namespace:
     replaces_disk = any(name.startswith("refill") for name in options.variant)
     if options.system != "barrow" and (options.scrub or replaces_disk):
         parser.error(f"--scrub and the refill variants need --system barrow, got {options.system}")
+    if options.system != "barrow" and "straggle" in options.variant:
+        parser.error(f"--variant straggle needs --system barrow, got {options.system}")
     if options.system == "minio" and options.idle_refill:
         parser.error("--idle-refill needs --system barrow or ceph, got minio")
     if options.idle_refill and (options.scrub or replaces_disk):

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use super::seek_detector::SLOW_SYNC_TIME;
+use super::seek_detector::MIN_SEEK_TIME;
 use super::{DiskIo, Group};
 use crate::File;
 
@@ -167,28 +167,31 @@ impl DiskIo {
         self.0.queue.lock().finish_sync(group, shard_count, Instant::now());
     }
 
-    /// Fsyncs the new `file`, and measures the device by that. `turn_started_at` is present if no transfer
-    /// has run since then. Other fsyncs may have done the work of this one meanwhile.
-    pub(crate) fn sync_and_measure(
-        &self,
-        file: &dyn File,
-        turn_started_at: Option<Instant>,
-    ) -> io::Result<()> {
-        let time_sync = || {
-            let started_at = Instant::now();
-            file.sync_data().map(|()| started_at.elapsed())
-        };
-        let first = turn_started_at.map_or(Duration::ZERO, |time| time.elapsed()) + time_sync()?;
-        let mut second: Option<Duration> = None;
-        for _ in 0..if turn_started_at.is_some() { MAX_REPEAT_COUNT } else { 0 } {
-            let shortest = second.unwrap_or(first);
-            if shortest >= SLOW_SYNC_TIME {
-                second = Some(shortest.min(time_sync()?));
+    /// Fsyncs the new `file` of a group, and measures the device by that. Transfers must be paused, and
+    /// no other fsync of the group may precede this one, because it would do the work.
+    pub(crate) fn sync_and_measure(&self, file: &dyn File) -> io::Result<()> {
+        let first = measure_sync_time(file)?;
+        let mut repeated = first;
+        for _ in 0..MAX_REPEAT_COUNT {
+            if repeated >= MIN_SEEK_TIME {
+                repeated = repeated.min(measure_sync_time(file)?);
             }
         }
-        self.0.queue.lock().slices.detector.record_sync(first, second, Instant::now());
+        self.0.queue.lock().slices.detector.record_group_sync(first, repeated, Instant::now());
         Ok(())
     }
+
+    /// Fsyncs the new `file` outside a group, and records how long that took.
+    pub(crate) fn sync_single_file(&self, file: &dyn File) -> io::Result<()> {
+        let time = measure_sync_time(file)?;
+        self.0.queue.lock().slices.detector.record_single_sync(time, Instant::now());
+        Ok(())
+    }
+}
+
+fn measure_sync_time(file: &dyn File) -> io::Result<Duration> {
+    let started_at = Instant::now();
+    file.sync_data().map(|()| started_at.elapsed())
 }
 
 impl Drop for SyncTurn<'_> {

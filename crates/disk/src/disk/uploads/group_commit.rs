@@ -22,7 +22,7 @@ use barrow_types::{Limit, UploadRef, mark_rare_branch};
 use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::commit::CommitRequester;
 use super::directory::Directory;
@@ -65,6 +65,15 @@ struct Member {
     /// The bytes of a shard, or 0 for a manifest.
     size: u64,
     sender: oneshot::Sender<DiskResult<CommitRequester>>,
+}
+
+/// How a group makes its files durable.
+#[derive(Clone, Copy, PartialEq)]
+enum SyncMethod {
+    Flush,
+    Fsync,
+    /// The first fsync also shows whether the device seeks.
+    MeasuredFsync,
 }
 
 impl GroupCommit {
@@ -196,16 +205,21 @@ async fn run_groups(disk: Disk) {
 /// Fsyncs the files of `members`, and commits every directory that has asked for it by then.
 /// The registers come last, because their file is far from the journal.
 async fn commit_group(disk: Disk, group: Group, members: Vec<Member>) {
-    let started_at = Instant::now();
-    let needs_only_flush = members.iter().all(|member| member.needs_only_flush)
-        && !members.is_empty()
-        && !disk.0.io.needs_measurement();
-    if !needs_only_flush {
+    let method = if members.is_empty() {
+        SyncMethod::Fsync
+    } else if disk.0.io.needs_measurement() {
+        SyncMethod::MeasuredFsync
+    } else if members.iter().all(|member| member.needs_only_flush) {
+        SyncMethod::Flush
+    } else {
+        SyncMethod::Fsync
+    };
+    if method == SyncMethod::Fsync {
         // The drive still empties its cache, so creating the markers now takes none of its time.
         commit_waiting_directories(&disk, Vec::new()).await;
     }
     if !members.is_empty() {
-        let requests = sync_members(&disk, &group, members, needs_only_flush, started_at).await;
+        let requests = sync_members(&disk, &group, members, method).await;
         commit_waiting_directories(&disk, receive_commit_requests(requests).await).await;
     }
     disk.0.io.grant_register_turn().await;
@@ -225,16 +239,15 @@ async fn sync_members(
     disk: &Disk,
     group: &Group,
     members: Vec<Member>,
-    needs_only_flush: bool,
-    started_at: Instant,
+    method: SyncMethod,
 ) -> Vec<oneshot::Receiver<Arc<Directory>>> {
     let size: u64 = members.iter().map(|member| member.size).sum();
     let shard_count = members.iter().filter(|member| member.size > 0).count();
     let (files, senders): (Vec<_>, Vec<_>) =
         members.into_iter().map(|member| (member.file, member.sender)).collect();
-    let result = match needs_only_flush {
-        true => flush_files(disk, files).await,
-        false => sync_files(disk, files, started_at).await,
+    let result = match method {
+        SyncMethod::Flush => flush_files(disk, files).await,
+        _ => sync_files(disk, files, method).await,
     };
     if result.is_ok() && shard_count > 0 {
         disk.0.io.record_sync(group, shard_count);
@@ -293,12 +306,15 @@ async fn flush_files(disk: &Disk, files: Vec<Box<dyn File>>) -> DiskResult<()> {
 async fn sync_files(
     disk: &Disk,
     mut files: Vec<Box<dyn File>>,
-    started_at: Instant,
+    method: SyncMethod,
 ) -> DiskResult<()> {
     // On a hard disk, the first fsync does the work of the others too.
     let first_job = disk.run_job(IoClass::Metadata, move |disk, _| {
         let first = files.pop().expect("the caller has a member");
-        disk.0.io.sync_and_measure(&*first, Some(started_at))?;
+        match method {
+            SyncMethod::MeasuredFsync => disk.0.io.sync_and_measure(&*first)?,
+            _ => first.sync_data()?,
+        }
         Ok(files)
     });
     let mut files = first_job.await?;

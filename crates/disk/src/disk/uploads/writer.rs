@@ -278,7 +278,7 @@ impl ShardWriter {
             None
         } else if !self.shard.disk.0.io.may_seek() {
             let write = self.write_pages(Transfer::Write, |shard, write| {
-                Ok(shard.disk.0.io.sync_and_measure(&*write()?, None)?)
+                Ok(shard.disk.0.io.sync_single_file(&*write()?)?)
             });
             write.await?;
             None

@@ -55,7 +55,7 @@ impl Model {
     fn new() -> Self {
         let now = Instant::now();
         let mut queue = Queue::new(Default::default(), now);
-        queue.slices.detector.record_sync(COMMIT_TIME, Some(Duration::ZERO), now);
+        queue.slices.detector.record_group_sync(COMMIT_TIME, Duration::ZERO, now);
         let running = BTreeMap::new();
         Self {
             queue,

@@ -36,7 +36,7 @@ impl Model {
     /// Returns a disk that is known not to seek.
     fn new() -> Self {
         let mut model = Self::new_unmeasured();
-        model.queue.slices.detector.record_sync(Duration::ZERO, None, model.now);
+        model.queue.slices.detector.record_group_sync(Duration::ZERO, Duration::ZERO, model.now);
         model
     }
 

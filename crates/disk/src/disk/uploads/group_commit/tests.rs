@@ -79,7 +79,7 @@ async fn disk_uses_groups_only_while_it_seeks() {
         writer.stage(part.clone()).await.unwrap().requester.is_some()
     };
     wait_until(|| {
-        io.sync_and_measure(&FakeFile(|| Ok(()), None), None).unwrap();
+        io.sync_and_measure(&FakeFile(|| Ok(()), None)).unwrap();
         !io.may_seek()
     })
     .await;
@@ -102,7 +102,7 @@ async fn extents_count_before_their_commit_only_on_a_disk_that_does_not_seek() {
     };
     assert_eq!(count_written_bytes(), 0);
     wait_until(|| {
-        disk.0.io.sync_and_measure(&FakeFile(|| Ok(()), None), None).unwrap();
+        disk.0.io.sync_and_measure(&FakeFile(|| Ok(()), None)).unwrap();
         !disk.0.io.may_seek()
     })
     .await;
@@ -137,7 +137,7 @@ async fn measure_hard_disk(disk: &Disk, is_done: fn(&DiskIo) -> bool) {
             first_sync.call_once(|| std::thread::sleep(Duration::from_millis(50)));
             Ok(())
         };
-        disk.0.io.sync_and_measure(&FakeFile(sync, None), Some(Instant::now())).unwrap();
+        disk.0.io.sync_and_measure(&FakeFile(sync, None)).unwrap();
         is_done(&disk.0.io)
     })
     .await;
@@ -148,6 +148,25 @@ async fn open_group_on_hard_disk(disk: &Disk) {
     measure_hard_disk(disk, DiskIo::is_known_to_seek).await;
     let request = Request::new(IoClass::Client, Transfer::GroupedWrite(1));
     disk.run_request(request, |_, _| Ok(())).await.unwrap();
+}
+
+#[tokio::test]
+async fn slow_commits_of_markers_do_not_make_a_disk_seem_to_seek() {
+    let fixture = Fixture::new().await;
+    let disk = &fixture.disk;
+    open_group_on_hard_disk(disk).await;
+    fixture.set_faults(Faults { sync_time: Some(Duration::from_millis(20)), ..Faults::default() });
+    for number in 1..=20 {
+        let synced = add_file(disk, || Ok(())).wait_until_synced();
+        let marker = disk.commit_marker(UPLOAD, encode_part(number, 0, 800).0);
+        tokio::try_join!(biased; marker, synced).unwrap();
+        if !disk.0.io.may_seek() {
+            return;
+        }
+        let request = Request::new(IoClass::Client, Transfer::GroupedWrite(1));
+        disk.run_request(request, |_, _| Ok(())).await.unwrap();
+    }
+    panic!("the disk still forms groups, although the fsyncs of its files take no time");
 }
 
 /// Commits a group of files with these results of a flush. Returns its result, and whether it fsynced.
