@@ -35,6 +35,32 @@ async fn manifest_waits_for_a_straggler() {
 }
 
 #[tokio::test]
+async fn manifest_waits_for_the_check_of_a_listed_shard_whose_read_has_failed() {
+    for is_corrupt in [false, true] {
+        let fixture = Fixture::new().await;
+        let (disk, part) = (&fixture.disk, fixture.commit_part(1, 1, 100).await.unwrap());
+        let other_part = fixture.commit_part(2, 1, 100).await.unwrap();
+        let store_manifest = |part: &PartInfo| {
+            disk.store_manifest(UPLOAD, create_manifest(std::slice::from_ref(part)).to_bytes())
+        };
+        let read = FailedRead { upload: UPLOAD, shard: Some(part.clone()) };
+        disk.add_failed_read(read.clone());
+        let check_shard = async {
+            // Without the wait, the other manifest would be stored first.
+            for _ in 0..3 {
+                store_manifest(&other_part).await.unwrap();
+            }
+            if is_corrupt {
+                disk.discard_shard(UPLOAD, &part).await.unwrap();
+            }
+            disk.remove_failed_read(&read);
+        };
+        let (result, ()) = tokio::join!(biased; store_manifest(&part), check_shard);
+        assert_eq!(result.err(), is_corrupt.then_some(DiskError::MissingShards { count: 1 }));
+    }
+}
+
+#[tokio::test]
 async fn audit_finds_missing_and_truncated_files() {
     let fixture = Fixture::new().await;
     for (is_manifest, is_removed) in [(false, false), (false, true), (true, false), (true, true)] {

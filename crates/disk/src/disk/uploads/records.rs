@@ -16,9 +16,9 @@ use super::group_commit::GroupedWrite;
 use crate::files::read_record_file;
 use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
-use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode};
+use crate::{Disk, DiskError, DiskResult, File, FileSystem, Findings, IoClass, OpenMode};
 
-/// The longest wait for the shards of a manifest.
+/// The longest wait for the writers and the checks of the shards of a manifest.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(25);
 
 impl Disk {
@@ -50,7 +50,8 @@ impl Disk {
 
     /// Stores a manifest, which makes this disk a holder. Fails with [`DiskError::MissingShards`]
     /// unless every shard that it lists is in the upload's directory and passes
-    /// [`Self::audit_shards`]. It waits for the listed shards that are still being written.
+    /// [`Self::audit_shards`]. It waits for the listed shards that are still being written, and for
+    /// the check of each whose read has failed.
     pub async fn store_manifest(
         &self,
         upload: UploadRef,
@@ -61,7 +62,17 @@ impl Disk {
         if let Some(part) = self.audit_shards(upload, manifest.parts.clone()).await?.first() {
             return Err(DiskError::Io(format!("the shard of part {} is unreadable", part.number)));
         }
-        let _ = timeout(WRITER_TIMEOUT, self.wait_for_writers(upload, &manifest.parts)).await;
+        let find_unchecked = |it: &Findings| it.find_failed_shard_read(upload, &manifest.parts);
+        let wait_for_shards = async {
+            self.wait_for_writers(upload, &manifest.parts).await;
+            self.wait_for_findings(|findings| find_unchecked(findings).is_none()).await;
+        };
+        let _ = timeout(WRITER_TIMEOUT, wait_for_shards).await;
+        if let Some(number) = self.select_findings(find_unchecked) {
+            return Err(DiskError::Io(format!(
+                "a read of the shard of part {number} has failed, and its check has not finished"
+            )));
+        }
         let hash = ManifestHash::from_encoded(&encoded_manifest);
         // It keeps the cached state of the directory from one step to the next.
         let directory = self.0.uploads.get_directory(upload);

@@ -15,7 +15,7 @@ mod storage;
 use std::collections::BTreeSet;
 
 pub use barrow_disk_types::UndecodableParts;
-use barrow_types::{PartInfo, RegisterId, UploadRef};
+use barrow_types::{PartInfo, PartNumber, RegisterId, UploadRef};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 
@@ -49,6 +49,17 @@ impl Findings {
     /// The others need not be stored, because the next opening audits every upload.
     fn select_shard_reads(&self) -> impl Iterator<Item = &FailedRead> {
         self.failed_reads.iter().filter(|read| read.shard.is_some())
+    }
+
+    /// Returns the number of one of `parts` whose shard has a failed read that has not been checked.
+    pub(super) fn find_failed_shard_read(
+        &self,
+        upload: UploadRef,
+        parts: &[PartInfo],
+    ) -> Option<PartNumber> {
+        let reads = self.failed_reads.range(FailedRead { upload, shard: None }..);
+        let mut shards = reads.take_while(|it| it.upload == upload).flat_map(|it| &it.shard);
+        shards.find(|shard| parts.binary_search(shard).is_ok()).map(|shard| shard.number)
     }
 }
 
