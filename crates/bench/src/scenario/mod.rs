@@ -14,6 +14,7 @@ mod maintenance;
 mod overload;
 mod permit_exhaustion;
 mod placement;
+mod short_faults;
 
 use std::process::ExitCode;
 
@@ -93,6 +94,11 @@ enum Scenario {
     Skew,
     /// 5 of 12 disks are slow at peak, and then recover
     Recovery,
+    /// Ten faults of 15 s in turn on a saturated set, which must recover from each. It takes 20 minutes
+    ShortFaults,
+    /// The same with 48 gateways and 4 sets
+    #[value(name = "short-faults-48")]
+    ShortFaults48,
     /// 12 times more parts arrive than there are permits
     #[value(name = "overload-12x")]
     Overload12x,
@@ -158,6 +164,8 @@ impl Scenario {
             Self::IsolatedGateways => gateways::run_isolated(arguments).await,
             Self::Skew => overload::run_skew(arguments).await,
             Self::Recovery => overload::run_recovery(arguments).await,
+            Self::ShortFaults => short_faults::run_short_faults(arguments, 1).await,
+            Self::ShortFaults48 => short_faults::run_short_faults(arguments, 4).await,
             Self::Overload12x => overload::run_overload(arguments, 12).await,
             Self::Overload36x => overload::run_overload(arguments, 36).await,
             Self::SmallParts => extremes::run_capped(arguments, 64 * KIB, 5 * MB).await,
