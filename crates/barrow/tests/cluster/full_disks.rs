@@ -416,3 +416,29 @@ async fn outage_beside_two_full_disks_is_not_reported_as_a_full_set() -> Result<
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn put_objects_that_do_not_all_fit_leave_the_space_of_an_older_upload() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    limit_capacity(&cluster, 12, 16 * MIB).await?;
+    cluster.set_fault("all", "--bandwidth 8MB").await?;
+    let (upload, content) = (client.create_upload(BUCKET, "master").await?, Content::new(1, KIB));
+    // Each disk has space for one of their shards of 9 MiB.
+    let put_object = |key| client.put_object(BUCKET, key, Content::new(2, 72 * MIB));
+    let send_parts = async {
+        loop {
+            if let Err(error) = client.upload_part(&upload, 1, content).await {
+                return error;
+            }
+        }
+    };
+    let results = tokio::select! {
+        results = futures::future::join_all(["a", "b"].map(put_object)) => results,
+        error = send_parts => anyhow::bail!("a part of the older upload has failed: {error}"),
+    };
+    let mut statuses =
+        Vec::from_iter(results.into_iter().map(|it| it.map_err(|it| it.get_status())));
+    statuses.retain(Result::is_err);
+    assert!(matches!(statuses[..], [Err(Some(status))] if status == 507), "{statuses:?}");
+    Ok(())
+}

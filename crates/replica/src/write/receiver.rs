@@ -99,8 +99,8 @@ impl ShardReceiver<'_> {
         let (meter, delay) = self.replica.disk.announce_shard(length);
         if self.is_part {
             self.replica.activity.attempted_uploads.lock().insert(upload);
-            self.replica.check_space(upload, &meter)?;
         }
+        self.replica.check_space(self.is_part.then_some(upload), &meter)?;
         // The shard is registered before the versions are read, so that of two concurrent attempts
         // at least one sees the other.
         let mut writer = HedgedWriter::new(self.replica, self.target, self.is_awaited)?;

@@ -18,14 +18,20 @@ const ACTIVITY_RETENTION: Duration = Duration::from_secs(4);
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Replica {
-    /// Fails unless the disk has space for all announced shards, among them `shard` of `upload`.
-    pub(crate) fn check_space(&self, upload: UploadRef, shard: &MeteredShard) -> DiskResult<()> {
+    /// Fails unless the disk has space for all announced shards, among them `shard` of the multipart
+    /// `upload`. `None` stands for a PutObject, which begins with its only shard, and so is the newest upload.
+    pub(crate) fn check_space(
+        &self,
+        upload: Option<UploadRef>,
+        shard: &MeteredShard,
+    ) -> DiskResult<()> {
         let report = self.disk.get_report();
-        if report.has_ample_space() {
+        let has_space = report.has_free_space(self.disk.count_announced_bytes(STALL_TIMEOUT));
+        if has_space && report.has_ample_space() {
             return Ok(());
         }
-        let is_newest = self.record_competing_upload(upload);
-        if report.has_free_space(self.disk.count_announced_bytes(STALL_TIMEOUT)) {
+        let is_newest = upload.is_none_or(|upload| self.record_competing_upload(upload));
+        if has_space {
             Ok(())
         } else if is_newest && !report.has_free_space(shard.get_remaining_bytes()) {
             Err(DiskError::Full)
