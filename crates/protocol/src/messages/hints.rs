@@ -2,6 +2,8 @@
 //! them.
 
 use std::collections::BTreeSet;
+use std::iter::Sum;
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use barrow_disk_types::STALL_THRESHOLD;
@@ -43,6 +45,30 @@ pub struct HintAmount {
     pub bytes: u64,
 }
 
+impl Add for HintAmount {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { count: self.count + other.count, bytes: self.bytes + other.bytes }
+    }
+}
+
+/// Each field saturates at zero.
+impl Sub for HintAmount {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        let count = self.count.saturating_sub(other.count);
+        Self { count, bytes: self.bytes.saturating_sub(other.bytes) }
+    }
+}
+
+impl Sum for HintAmount {
+    fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
+        amounts.fold(Self::default(), Add::add)
+    }
+}
+
 /// The hints that the gateway may send now.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HintGrant {
@@ -80,7 +106,8 @@ pub struct AwaitHints {
 
 impl DiskCall for AwaitHints {
     const METHOD: &str = "hints.await";
-    const TIMEOUT: Duration = Duration::from_secs(1);
+    /// The handler does no I/O, so a member that exceeds this also fails its `Ping`.
+    const TIMEOUT: Duration = STALL_THRESHOLD;
     /// How long the disk needs for them, or `None` if it expects none within `timeout`.
     type Reply = Option<Duration>;
 }

@@ -48,7 +48,7 @@ impl StreamHandler<WriteHint> for Replica {
         let (upload, length) = (call.upload, PartLayout::new(call.part.size).get_shard_length());
         self.hint_offers.lock().start_hint(upload, length, call.is_upload_open);
         let result = self.receive_hint(call, length, &mut stream).await;
-        self.hint_offers.lock().finish_hint(length, result.is_ok());
+        self.hint_offers.lock().finish_hint(upload, length, result.is_ok());
         let outcome: DiskOutcome<()> = (self.disk.get_report(), result);
         // If the reply is lost, the gateway sends the hint again.
         _ = stream.sender.send_frame(encode_value(&outcome), &[]).await;
@@ -56,13 +56,12 @@ impl StreamHandler<WriteHint> for Replica {
 }
 
 impl Replica {
-    /// Returns whether gateways are going to send hints of `upload`. If it `is_urgent`, those precede the
-    /// disk's other writes for the next seconds.
+    /// Returns whether gateways are going to send hints of `upload`. If it `is_urgent`, those get the
+    /// largest share of the disk for the next seconds.
     pub fn expect_hints(&self, upload: UploadRef, is_urgent: bool) -> bool {
-        let writes = self.disk.get_report().writes;
         let mut offers = self.hint_offers.lock();
         match is_urgent {
-            true => offers.await_upload(upload, Duration::MAX, writes).is_some(),
+            true => offers.prioritize_repair(upload),
             false => offers.expects_hint(upload, None),
         }
     }

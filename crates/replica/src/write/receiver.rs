@@ -7,15 +7,15 @@ use std::time::Duration;
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, Inventory, MeteredShard};
 use barrow_protocol::messages::{
-    CancelShard, Command, DeferralRequest, Progress, ReadInventory, ReadPartInventory, Record,
-    ShardReply, ShardTarget, StoreRecord, WriteShard,
+    CancelShard, Command, Progress, ReadInventory, ReadPartInventory, Record, ShardReply,
+    ShardTarget, StoreRecord, WriteShard,
 };
 use barrow_protocol::versions::{
     PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, may_commit,
     needs_refusals,
 };
 use barrow_rpc::{RpcError, Stream};
-use barrow_set_client::{CallError, MIN_LAG};
+use barrow_set_client::CallError;
 use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{PartVersion, WRITE_QUORUM};
 use bytes::Bytes;
@@ -62,10 +62,14 @@ impl StreamHandler<WriteShard> for Replica {
             is_part,
             stream,
             is_awaited: &is_awaited,
+            may_be_deferred: false,
         };
         let result =
             Abortable::new(receiver.write_shard(call.command, payload), registration).await;
         self.incoming_shards.lock().remove(&key);
+        if receiver.may_be_deferred {
+            self.hint_offers.lock().record_deferral(call.target.length);
+        }
         if is_part {
             let report = self.disk.get_report();
             self.active_uploads.lock().record_part_end(upload.register, &report);
@@ -84,6 +88,8 @@ struct ShardReceiver<'a> {
     is_part: bool,
     stream: Stream,
     is_awaited: &'a AtomicBool,
+    /// True from a request for deferral until the commit.
+    may_be_deferred: bool,
 }
 
 impl ShardReceiver<'_> {
@@ -146,6 +152,7 @@ impl ShardReceiver<'_> {
         };
         meter.measure_wait(staged.commit()).await?;
         meter.record_commit();
+        self.may_be_deferred = false;
         if let Some(Err(error)) = self.stream.receiver.receive_frame().now_or_never() {
             return Err(self.record_lost_gateway(error.into()).await);
         }
@@ -183,12 +190,14 @@ impl ShardReceiver<'_> {
         delay: Duration,
     ) -> Result<(), CallError> {
         let report = self.replica.disk.get_report();
-        let backlog = self.replica.hint_offers.lock().predict_awaited_backlog(report.writes);
-        // A PutObject is published at once, so a hint would be too late to make this disk a holder. For a
-        // short backlog, the disk would defer more than it delivers, and each Complete would cause the next.
-        let request = backlog
-            .filter(|&backlog| self.is_part && backlog >= MIN_LAG)
-            .map(|backlog| DeferralRequest { backlog });
+        // A PutObject is published at once, so a hint would be too late to make this disk a holder.
+        let request = self
+            .replica
+            .hint_offers
+            .lock()
+            .request_deferral(report.writes)
+            .filter(|_| self.is_part);
+        self.may_be_deferred = request.is_some();
         let payload = request.as_ref().map(encode_value);
         let reply: ShardReply =
             (report, Ok(Progress::Opened { part_state: Box::new(part_state), delay }));

@@ -73,15 +73,8 @@ impl SetClient {
         timeout: Duration,
     ) -> Vec<(MemberIndex, Duration)> {
         let ask_member = |member| async move {
-            let backlog = match self.call_member(member, &AwaitHints { upload, timeout }).await {
-                Ok(reply) => reply.value,
-                // A member that is only busy would refuse the rebuild of a shard that is offered to it.
-                Err(CallError::Timeout) if !self.get_health().failed.contains(member) => {
-                    Some(Duration::ZERO)
-                }
-                Err(_) => None,
-            };
-            Some((member, backlog?))
+            let reply = self.call_member(member, &AwaitHints { upload, timeout }).await;
+            Some((member, reply.ok()?.value?))
         };
         join_all(members.iter().map(ask_member)).await.into_iter().flatten().collect()
     }

@@ -2,9 +2,9 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::time::Duration;
 
 use barrow_admission::Permit;
+use barrow_disk_types::STALL_THRESHOLD;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CommitReceipts, Progress, Record, ShardTarget};
 use barrow_types::{MemberIndex, MemberSet, PartInfo, WRITE_QUORUM, mark_rare_branch};
@@ -17,8 +17,6 @@ use super::sender::ShardSender;
 use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::SetClient;
 use crate::retry::Retry;
-
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Commit {
     pub receipts: CommitReceipts,
@@ -94,7 +92,7 @@ impl SetClient {
     ) -> Option<CommitReceipts> {
         let (mut sender, mut buffer) = (ShardSender::for_commit_report(member), Default::default());
         let reply = poll_fn(|context| sender.poll_progress(context, self, &target, &mut buffer));
-        let Ok(Ok(Progress::Committed { starts, .. })) = timeout(REPORT_TIMEOUT, reply).await
+        let Ok(Ok(Progress::Committed { starts, .. })) = timeout(STALL_THRESHOLD, reply).await
         else {
             return None;
         };

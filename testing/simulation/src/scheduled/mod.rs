@@ -18,6 +18,7 @@ mod idle_uploads;
 mod inspection;
 mod interrupted_repair;
 mod late_copies;
+mod late_members;
 mod listing;
 mod move_steps;
 mod moves;

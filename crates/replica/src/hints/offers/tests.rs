@@ -1,6 +1,7 @@
 use barrow_types::{RegisterId, UploadId};
 use tokio::time::advance;
 
+use super::queue::PROGRESS_TIMEOUT;
 use super::*;
 
 const HINT_BYTES: u64 = 50;
@@ -47,6 +48,10 @@ fn await_upload(offers: &mut HintOffers, nonce: u64, timeout: Duration) -> Optio
     offers.await_upload(create_upload(nonce), timeout, create_load(0, false).writes)
 }
 
+fn find_deferral_backlog(offers: &mut HintOffers) -> Option<Duration> {
+    Some(offers.request_deferral(create_load(0, false).writes)?.backlog)
+}
+
 #[tokio::test(start_paused = true)]
 async fn hints_get_spare_capacity_or_their_share_and_more_while_awaited() {
     let mut offers = HintOffers::default();
@@ -77,7 +82,7 @@ async fn awaited_uploads_go_first_and_then_the_oldest_open_and_the_smallest_publ
         advance(SECOND).await;
     }
     [1, 2].into_iter().for_each(|nonce| offers.start_hint(create_upload(nonce), 0, false));
-    let nonces = offers.sort_uploads().into_iter().map(|(upload, _)| upload.id.nonce);
+    let nonces = offers.queue.list_uploads().map(|(_, upload, _)| upload.id.nonce);
     assert_eq!(Vec::from_iter(nonces), [6, 5, 3, 4, 2, 1]);
     let offer = create_offer(0, &[(1, 100), (2, 200), (3, 900), (5, 50)]);
     assert_eq!(send_offer(&mut offers, offer, create_load(4000, false)), [(5, 50), (3, 300)]);
@@ -95,16 +100,16 @@ async fn only_a_stopping_gateway_passes_the_hints_of_others() {
 
 #[tokio::test(start_paused = true)]
 async fn upload_is_awaited_only_if_its_hints_and_those_ahead_fit_in_the_timeout() {
-    let (mut offers, writes) = (HintOffers::default(), create_load(0, false).writes);
+    let mut offers = HintOffers::default();
     add_waiting_offer(&mut offers, create_offer(0, &[(1, 2000), (2, 3000)]));
     assert_eq!(await_upload(&mut offers, 2, 2 * SECOND), None);
-    assert_eq!(offers.predict_awaited_backlog(writes), None);
+    assert_eq!(find_deferral_backlog(&mut offers), None);
     assert_eq!(await_upload(&mut offers, 2, 4 * SECOND), Some(3 * SECOND));
     advance(SECOND).await;
     assert_eq!(await_upload(&mut offers, 1, 4 * SECOND), None);
     assert_eq!(await_upload(&mut offers, 1, 5 * SECOND), Some(5 * SECOND));
     assert_eq!(await_upload(&mut offers, 2, Duration::ZERO), Some(3 * SECOND));
-    assert_eq!(offers.predict_awaited_backlog(writes), Some(5 * SECOND));
+    assert_eq!(find_deferral_backlog(&mut offers), Some(5 * SECOND));
 }
 
 #[tokio::test(start_paused = true)]
@@ -123,21 +128,107 @@ async fn hint_is_not_expected_from_a_silent_gateway_or_one_that_sends_nothing() 
         advance(SECOND).await;
     }
     assert!(!offers.expects_hint(upload, Some(1)));
-    offers.start_hint(create_upload(2), HINT_BYTES, true);
+    offers.start_hint(upload, HINT_BYTES, true);
+    assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
     assert!(offers.expects_hint(upload, Some(1)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_stored_hint_prolongs_the_wait_for_an_upload() {
-    for is_stored in [false, true] {
+async fn only_a_stored_hint_that_is_not_behind_it_prolongs_the_wait_for_an_upload() {
+    // Upload 1 is awaited before upload 2, and upload 3 is not awaited.
+    for (nonce, is_stored, expected) in
+        [(1, true, true), (2, true, true), (2, false, false), (3, true, false)]
+    {
         let mut offers = HintOffers::default();
         for _ in 0..PROGRESS_TIMEOUT.as_secs() {
-            send_offer(&mut offers, create_offer(0, &[(1, 1)]), create_load(0, false));
-            assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
-            offers.start_hint(create_upload(2), HINT_BYTES, true);
-            advance(SECOND).await;
-            offers.finish_hint(HINT_BYTES, is_stored);
+            let offer = create_offer(0, &[(1, 1), (2, 1), (3, 1)]);
+            send_offer(&mut offers, offer, create_load(0, false));
+            await_upload(&mut offers, 1, Duration::MAX);
+            advance(SECOND / 2).await;
+            assert!(await_upload(&mut offers, 2, Duration::MAX).is_some());
+            offers.start_hint(create_upload(nonce), HINT_BYTES, true);
+            advance(SECOND / 2).await;
+            offers.finish_hint(create_upload(nonce), HINT_BYTES, is_stored);
         }
-        assert_eq!(await_upload(&mut offers, 1, Duration::MAX).is_some(), is_stored);
+        advance(SECOND / 2).await;
+        let is_expected = await_upload(&mut offers, 2, Duration::MAX).is_some();
+        assert_eq!(is_expected, expected, "nonce={nonce}, is_stored={is_stored}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_without_progress_ends_even_if_its_requests_are_far_apart() {
+    let mut offers = HintOffers::default();
+    let mut answers = Vec::new();
+    for second in 0..25 {
+        send_offer(&mut offers, create_offer(0, &[(1, 1)]), create_load(0, false));
+        if second % 5 == 0 {
+            answers.push(await_upload(&mut offers, 1, Duration::MAX).is_some());
+        }
+        advance(SECOND).await;
+    }
+    assert_eq!(answers, [true, true, true, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_hints_leave_streams_for_awaited_hints_and_for_a_stopping_gateway() {
+    let mut load = create_load(0, false);
+    load.writes.bytes_per_second = 1 << 30;
+    for is_stopping in [false, true] {
+        let mut offers = HintOffers::default();
+        let create_backlog = || create_offer(0, &[(1, 30_000 * HINT_BYTES)]);
+        let create_other = || OfferHints { is_stopping, ..create_offer(1, &[(2, 2 * HINT_BYTES)]) };
+        send_offer(&mut offers, create_backlog(), load);
+        assert_eq!(send_offer(&mut offers, create_other(), load), []);
+        if !is_stopping {
+            assert!(await_upload(&mut offers, 2, Duration::MAX).is_some());
+        }
+        let remaining_bytes = (MAX_SENDING_COUNT - 2) * HINT_BYTES;
+        assert_eq!(send_offer(&mut offers, create_backlog(), load), [(1, remaining_bytes)]);
+        assert_eq!(send_offer(&mut offers, create_other(), load), [(2, 2 * HINT_BYTES)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_defers_less_than_it_delivers_by_the_share_of_hints() {
+    let mut offers = HintOffers::default();
+    add_waiting_offer(&mut offers, create_offer(0, &[(1, 90_000)]));
+    let (mut granted_bytes, mut deferred_bytes) = (0, 0);
+    for _ in 0..10 {
+        assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
+        let offer = create_offer(0, &[(1, 90_000 - granted_bytes)]);
+        granted_bytes += send_offer(&mut offers, offer, create_load(0, false))[0].1;
+        while deferred_bytes < granted_bytes && find_deferral_backlog(&mut offers).is_some() {
+            offers.record_deferral(HINT_BYTES);
+            deferred_bytes += HINT_BYTES;
+        }
+    }
+    assert_eq!((granted_bytes, deferred_bytes), (40_000, 36_000 + HINT_BYTES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_gets_the_largest_share_but_neither_defers_shards_nor_delays_a_complete() {
+    let mut offers = HintOffers::default();
+    let create_backlog = || create_offer(0, &[(1, 9000), (2, 90_000), (3, 200)]);
+    add_waiting_offer(&mut offers, create_backlog());
+    assert!(offers.prioritize_repair(create_upload(2)));
+    assert_eq!(find_deferral_backlog(&mut offers), None);
+    assert_eq!(await_upload(&mut offers, 3, SECOND), Some(SECOND / 5));
+    let granted = send_offer(&mut offers, create_backlog(), create_load(4000, false));
+    assert_eq!(granted, [(3, 200), (2, 1800)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_follows_the_offers_of_many_gateways() {
+    let mut offers = HintOffers::default();
+    let list_totals = |offers: &HintOffers| {
+        Vec::from_iter(offers.queue.list_uploads().map(|it| (it.1.id.nonce, it.2.bytes)))
+    };
+    (0..48).for_each(|it| add_waiting_offer(&mut offers, create_offer(it, &[(1, 50), (2, 100)])));
+    advance(SECOND).await;
+    (0..8).for_each(|it| add_waiting_offer(&mut offers, create_offer(it, &[(2, 50), (3, 50)])));
+    assert_eq!(list_totals(&offers), [(1, 2000), (2, 4400), (3, 400)]);
+    advance(STALL_THRESHOLD - SECOND).await;
+    assert_eq!(offers.count_hints(), 16);
+    assert_eq!(list_totals(&offers), [(2, 400), (3, 400)]);
 }

@@ -34,10 +34,7 @@ struct UploadHints {
 }
 
 fn measure_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> HintAmount {
-    entries.fold(HintAmount::default(), |total, entry| HintAmount {
-        count: total.count + 1,
-        bytes: total.bytes + entry.hint.get_length(),
-    })
+    entries.map(|entry| HintAmount { count: 1, bytes: entry.hint.get_length() }).sum()
 }
 
 pub struct HintQueue {
