@@ -1,0 +1,40 @@
+# Deferral that repays the backlog
+
+This continues [awaited-hints.md](awaited-hints.md). [The write path](../docs/design/write-path.md#awaited-hints) has the resulting rules.
+
+## The problem
+
+After [one outage](bugs/deferral_never_ends_after_outage.md), a saturated set deferred shards for good. A disk repays its backlog only while the set
+writes less than the disk does. The share of hints does that by taking a part of the disk's queue, but a disk that defers every new shard has no
+queue. So deferral, which was meant to change the order of the work, also set the rate of repayment to 0.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Stop deferring when the backlog has not fallen for some seconds | Rejected on paper. It adds a timer, and under a moving fault the backlog rightly stays level |
+| Never defer for a hint that was itself deferred | Rejected on paper. The disk would have to remember each one, and the set would pause for every second generation |
+| Report the awaited hints in the write delay, so that admission slows the set | Rejected on paper. That is the pause which deferral exists to avoid, and which cost 15 points |
+| **An awaited hint permits the deferral of its size less the share of hints** | One counter. The backlog falls at the same share with and without deferral, whatever the length of masters and faults |
+
+Repair also awaited hints, for each object with 9 holders. Deferring for it trades one such object for the next, and its waits were ahead of every Complete,
+which then found a backlog of over 10 s and did not wait. Its hints now follow those of Completes, and get half of the disk's queue without passing it.
+New shards then wait no longer than Complete waits for a queued one.
+
+## Measurements
+
+Three alternating runs of f655f211 and this change on a quiet machine with 32 AMD EPYC vCPUs, three workloads at a time on 10 to 12 of them each. The
+change includes the [new measurement of seeks](bugs/late_writes_make_disks_seem_to_seek.md). No master failed.
+
+| Workload, % of the roofline | f655f211 | With the change |
+|---|---|---|
+| `run.py --profile straggle`, seeds 1 to 12 | 57, 63, 63, not run, 67, 95, 62, 61, 63, 64, 95, 92 | 95, 95, 96, 94, 95, 95, 95, 95, 89, 94, 96, 95 |
+| Its shards in groups, of 14,500 | 1,158 to 2,591 in the slow runs | 12 to 164 |
+| `steady.py --variant straggle --warm-up 15 --window 50` | 88.4, 90.2, 89.1 | 91.8, 86.7, 89.8 |
+| The same with `small-parts` | 77.8, 77.0, 77.7 | 77.6, 77.0, 78.0 |
+| `moving-slow`, with `--warm-up 30 --window 110` | 76.1, 74.7, 77.2 | 73.6, 71.6, 72.7 |
+| Its masters with 9, 10 and 11 holders | 7, 20, 29 | 7, 18, 30 |
+| Its deferred shards | 1,080, 1,171, 1,067 | 850, 667, 560 |
+
+**The fix costs 3.4 points under a moving fault.** The runs do not separate its two parts, and do not count the backlog that each build left at the end
+of the window, which the old one could postpone without limit.
