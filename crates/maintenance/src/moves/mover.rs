@@ -15,7 +15,7 @@ use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::SurveyNode;
 use barrow_protocol::records::PlannedMove;
 use barrow_protocol::reports::{DiskStatus, NodeStatus};
-use barrow_types::{DiskId, MoveCause, MoveEpoch, Role, SET_SIZE, mark_rare_branch};
+use barrow_types::{DiskId, MoveCause, MoveEpoch, SET_SIZE, mark_rare_branch};
 use futures::future::join_all;
 use metrics::gauge;
 use tokio::time::{Instant, sleep};
@@ -180,12 +180,8 @@ impl<'a> Pass<'a> {
                 || !self.survey.silent_nodes.contains(&member.disk.node))
                 && self.plan.plan_takeover(member).is_ok()
         });
-        for member in self.select_dispensable(outages).await {
-            if let Ok(planned) = self.plan.plan_takeover(member) {
-                mark_rare_branch!("a spare takes over from a disk that is out of service");
-                self.plan.record.commit_move(planned);
-            }
-        }
+        let members = self.select_dispensable(outages).await;
+        self.plan.commit_takeovers(&members);
     }
 
     /// Returns those of `members` whose move makes no data less available.
@@ -236,15 +232,13 @@ impl<'a> Pass<'a> {
     }
 
     fn is_ready_to_commit(&self, member: &Member, drain: &PlannedMove) -> bool {
-        let Role { set, .. } = member.role;
         let copy = self.survey.spares.get(&drain.target).and_then(|spare| spare.copy);
-        let surveyed_epoch = self.survey.record.membership.get_set_epoch(set);
         (copy.is_some_and(|copy| copy.is_finished)
             || self.timers.has_lasted(member, Condition::SlowSource, SLOW_SOURCE_DELAY))
             && self.plan.is_target_usable(member, drain.target)
             && self.plan.rate_current_fit(member, drain.target) != Fit::Unacceptable
             && self.plan.check_peers(member).is_ok()
-            && self.plan.record.membership.get_set_epoch(set) == surveyed_epoch
+            && self.plan.check_blank_peers(member).is_ok()
             && !self.survey.list_peers(member).any(|peer| self.timers.is_move_running(peer))
     }
 

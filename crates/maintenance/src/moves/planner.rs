@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use barrow_placement::Fit;
 use barrow_protocol::records::{MoveRecord, PlannedMove};
 use barrow_protocol::reports::{Obstacle, SpareState};
-use barrow_types::{DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM};
+use barrow_types::{
+    DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM, mark_rare_branch,
+};
 
 use super::record::select_voters;
 use super::survey::{Member, Survey};
@@ -38,7 +40,10 @@ impl<'a> Plan<'a> {
     pub fn list_outages(&self) -> Vec<&'a Member> {
         let mut outages: Vec<_> =
             self.survey.list_members().filter(|member| member.is_out_of_service()).collect();
-        outages.sort_by_key(|member| self.survey.count_working_peers(member));
+        // The others of its set wait for a target that does not start, so it must get a spare first.
+        outages.sort_by_key(|member| {
+            (self.survey.count_working_peers(member), !self.survey.is_starting_target(member))
+        });
         outages
     }
 
@@ -61,6 +66,36 @@ impl<'a> Plan<'a> {
             ..READ_QUORUM => Err(Obstacle::TooFewPeers),
             ..WRITE_QUORUM if member.serves_reads() => Err(Obstacle::SourceNeeded),
             _ => Ok(()),
+        }
+    }
+
+    /// Fails while a move of `member` would give its set a second blank disk. The source of a move no
+    /// longer votes even if it works again, so each blank target counts like a lost disk.
+    ///
+    /// It does not wait for a disk that is down, or for an earlier target that does not open. Two such
+    /// disks could otherwise keep each other from being replaced.
+    pub fn check_blank_peers(&self, member: &Member) -> Result<(), Obstacle> {
+        let is_blank =
+            |peer: &Member| peer.is_copying_registers() || self.survey.is_starting_target(peer);
+        let get_epoch = |record: &MoveRecord| record.membership.get_set_epoch(member.role.set);
+        let has_moved = get_epoch(&self.record) != get_epoch(&self.survey.record);
+        match has_moved || self.survey.list_peers(member).any(is_blank) {
+            true => Err(Obstacle::BlankPeer),
+            false => Ok(()),
+        }
+    }
+
+    /// Commits the takeovers of `members` that are possible now. One that waits for a blank peer
+    /// keeps its spare from the later ones, whose sets need it less.
+    pub fn commit_takeovers(&mut self, members: &[&Member]) {
+        let mut projection = Self { survey: self.survey, record: self.record.clone() };
+        for member in members {
+            let Ok(planned) = projection.plan_takeover(member) else { continue };
+            projection.record.commit_move(planned);
+            if self.check_blank_peers(member).is_ok() {
+                mark_rare_branch!("a spare takes over from a disk that is out of service");
+                self.record.commit_move(planned);
+            }
         }
     }
 

@@ -117,7 +117,7 @@ fn list_takeovers(survey: &Survey, sets: &[SetStatus]) -> Vec<Takeover> {
     };
     let (voters, quorum) = select_voters(survey.sets.len());
     let can_decide = voters.iter().filter(is_writable).count() >= quorum;
-    let mut plan = Plan::new(survey);
+    let (current, mut plan) = (Plan::new(survey), Plan::new(survey));
     let mut takeovers = Vec::new();
     for member in plan.list_outages() {
         let planned = plan.plan_takeover(member);
@@ -135,7 +135,7 @@ fn list_takeovers(survey: &Survey, sets: &[SetStatus]) -> Vec<Takeover> {
             disk: survey.map.get_disk_name(member.disk),
             set: member.role.set.0,
             target: planned.ok().map(|planned| survey.map.get_disk_name(planned.target)),
-            obstacle: planned.err(),
+            obstacle: planned.and(current.check_blank_peers(member)).err(),
         });
     }
     takeovers

@@ -63,6 +63,13 @@ impl Member {
         })
     }
 
+    /// Returns whether the disk has no registers yet, and is copying them from its peers.
+    pub fn is_copying_registers(&self) -> bool {
+        self.status
+            .as_ref()
+            .is_some_and(|disk| disk.state == DiskState::Blank && !self.is_out_of_service())
+    }
+
     /// Returns whether a drain cannot expect to copy anything from the disk.
     pub fn is_unreadable(&self) -> bool {
         let is_opening = self.status.as_ref().is_some_and(|disk| disk.state == DiskState::Opening);
@@ -171,6 +178,21 @@ impl Survey {
     pub fn select_absent_members(&self, member: &Member) -> MemberSet {
         let peers = self.list_peers(member).filter(|peer| peer.is_out_of_service());
         peers.chain([member]).map(|member| member.role.member).collect()
+    }
+
+    /// Returns whether `member` is the target of its set's latest move, and may be about to copy its
+    /// registers. Its node may have yet to learn of the move or open the disk, or its first attempts
+    /// may fail because the peers have yet to learn of the move.
+    pub fn is_starting_target(&self, member: &Member) -> bool {
+        let Role { set, epoch, .. } = member.role;
+        let is_starting = |disk: &DiskStatus| {
+            let has_fault = disk.is_stalled || disk.has_recent_errors || disk.is_full;
+            matches!(disk.state, DiskState::Opening | DiskState::Blank) && !has_fault
+        };
+        epoch > 0
+            && epoch == self.record.membership.get_set_epoch(set)
+            && !self.silent_nodes.contains(&member.disk.node)
+            && member.status.as_ref().is_none_or(is_starting)
     }
 
     pub fn count_working_peers(&self, member: &Member) -> usize {

@@ -106,7 +106,7 @@ pub struct Takeover {
     pub set: u32,
     /// The spare that would take over now.
     pub target: Option<String>,
-    /// Why none would.
+    /// Why none would, or why that one waits.
     pub obstacle: Option<Obstacle>,
 }
 
@@ -122,6 +122,8 @@ pub enum Obstacle {
     TooFewPeers,
     #[error("it still serves reads, and fewer than 9 other disks of its set work")]
     SourceNeeded,
+    #[error("a new disk of its set must first copy the set's records")]
+    BlankPeer,
     #[error("a part of an open upload cannot be read without it")]
     PartsNeeded,
     #[error(

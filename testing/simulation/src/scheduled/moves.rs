@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
-use barrow_protocol::messages::{ClaimShard, Propose, ReadRevocations, SurveyNode, WriteShard};
+use barrow_protocol::messages::{
+    ClaimShard, ListVersions, Propose, ReadRevocations, SurveyNode, WriteShard,
+};
 use barrow_protocol::reports::{Health, MoveStatus};
 use barrow_types::{MemberSet, NodeId, SET_SIZE};
 use parking_lot::Mutex;
@@ -348,6 +350,32 @@ fn spares_outlast_fourteen_days_of_dying_disks_and_status_warns_early() -> Resul
         let objects = check_convergence(workload).await?;
         workload.check_replies()?;
         check_eight_survivors(workload, &objects).await
+    })
+}
+
+/// Three blank targets and two emptied drives would leave each of them only 7 peers, for good.
+#[test]
+fn set_recovers_from_two_losses_just_after_a_takeover_from_three_failing_drives() -> Result<()> {
+    run_test(2, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        world.enable_spares(SPARE_DELAY);
+        ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload has failed");
+        wait_until_healthy(workload).await?;
+        // That keeps the targets blank.
+        let rule = drop_calls(world, |_, call| call.method == ListVersions::METHOD);
+        let failing_drives = &set.drives[3..6];
+        failing_drives.iter().for_each(|drive| drive.change_faults(|it| it.is_dead = true));
+        while world.get_membership().is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        for member in 10..SET_SIZE {
+            set.drives[member].lose_state(Snapshot::new_empty());
+            world.restart_node(set.get_node(member));
+        }
+        world.network.rules.remove_rule(rule);
+        failing_drives.iter().for_each(|drive| drive.change_faults(|it| it.is_dead = false));
+        wait_until_healthy(workload).await?;
+        check_convergence(workload).await.map(drop)
     })
 }
 

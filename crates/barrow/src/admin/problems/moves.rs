@@ -81,6 +81,11 @@ fn describe_takeover(moves: &MoveStatus, takeover: &Takeover) -> Option<Problem>
     };
     let next_step = match obstacle {
         Obstacle::Suspended => return None,
+        Obstacle::BlankPeer => {
+            let next_step = "None. The members of a set move one at a time.";
+            let cause = obstacle.to_string();
+            return Some(Problem::new(Notice, disk, "spare pending", cause, next_step));
+        }
         Obstacle::SeveralSilentNodes => {
             "Bring back the nodes. If one is lost, `barrow admin drain NODE` moves its members."
         }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use barrow_disk::DiskState;
 use barrow_placement::{ClusterMap, NodeLayout};
 use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareStatus};
-use barrow_types::ClusterId;
+use barrow_types::{ClusterId, SetId};
 
 use super::*;
 
@@ -73,6 +73,23 @@ impl Fixture {
             (self.map.get_disk_name(member.disk), target)
         };
         Plan::new(&survey).list_outages().into_iter().map(plan_member).collect()
+    }
+
+    /// Commits the takeovers of one pass of the mover, and returns their sources.
+    fn commit_takeovers(&mut self) -> Vec<String> {
+        let survey = Survey::new(self.map.clone(), self.record.clone(), &self.nodes);
+        let mut plan = Plan::new(&survey);
+        plan.commit_takeovers(&plan.list_outages());
+        let epoch = std::mem::replace(&mut self.record, plan.record).membership.get_epoch();
+        let moves = self.record.membership.list_moves().filter(|entry| entry.epoch > epoch);
+        moves.map(|entry| self.map.get_disk_name(entry.source)).collect()
+    }
+
+    /// Makes `node` report its spare as a member of set 0.
+    fn report_target(&mut self, node: usize, state: DiskState, error: Option<&str>) {
+        let name = format!("node{node}/spare0");
+        self.nodes[node].disks.retain(|disk| disk.id != name);
+        self.nodes[node].disks.push(DiskStatus::new(&name, SetId(0), state, error.map(Into::into)));
     }
 
     fn list_targets(&self) -> Vec<Result<String, Obstacle>> {
@@ -161,4 +178,49 @@ fn suspension_and_a_drained_node_withhold_spares() {
     assert_eq!(fixture.list_targets(), [Err(Obstacle::NoSpare)]);
     fixture.record.is_suspended = true;
     assert_eq!(fixture.list_targets(), [Err(Obstacle::Suspended)]);
+}
+
+#[test]
+fn next_member_of_a_set_moves_once_the_previous_target_has_its_registers_or_is_down() {
+    for (state, error, expected_count) in [
+        (DiskState::Opening, None, 0),
+        (DiskState::Blank, None, 0),
+        (DiskState::Blank, Some("set 0 has 7 usable disks"), 0),
+        (DiskState::Serving, None, 1),
+        (DiskState::Failed, Some("I/O error"), 1),
+    ] {
+        let mut fixture = Fixture::new(12, 1, None);
+        (0..4).for_each(|node| fixture.fail_first_disk(node));
+        assert_eq!(fixture.commit_takeovers(), ["node0/disk0"]);
+        fixture.report_target(0, state, error);
+        let survey = Survey::new(fixture.map, fixture.record, &fixture.nodes);
+        let mut plan = Plan::new(&survey);
+        plan.commit_takeovers(&Vec::from_iter(&survey.sets[0][1..4]));
+        assert_eq!(plan.record.membership.get_epoch() - 1, expected_count, "{state}");
+    }
+}
+
+#[test]
+fn target_that_does_not_open_gets_the_last_spare_before_the_members_that_wait_for_it() {
+    let mut fixture = Fixture::new(12, 1, None);
+    fixture.fail_first_disk(5);
+    assert_eq!(fixture.commit_takeovers(), ["node5/disk0"]);
+    fixture.report_target(5, DiskState::Opening, None);
+    fixture.fail_first_disk(0);
+    fixture.keep_spares(|node| node == 9);
+    assert_eq!(fixture.commit_takeovers(), ["node5/spare0"]);
+}
+
+#[test]
+fn sets_move_in_parallel_and_a_member_that_waits_keeps_its_spare() {
+    for (spare_count, expected) in [(2, &["node1/disk1"][..]), (3, &["node0/disk0", "node1/disk1"])]
+    {
+        let mut fixture = Fixture::new(12, 2, None);
+        fixture.keep_spares(|node| node >= 12 - spare_count);
+        fixture.fail_first_disk(0);
+        [1, 2].into_iter().for_each(|node| fixture.nodes[node].disks[1].state = DiskState::Failed);
+        let mut sources = fixture.commit_takeovers();
+        sources.sort();
+        assert_eq!(sources, expected);
+    }
 }
