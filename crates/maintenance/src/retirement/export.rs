@@ -112,8 +112,7 @@ impl<'a> Export<'a> {
                 ..WriteConditions::default()
             },
         };
-        let copy = copy.and_then(|(copy, is_readable)| is_readable.then_some(copy));
-        let has_copy = copy.is_some();
+        let has_copy = copy.is_some_and(|(_, is_readable)| is_readable);
         let indexed_source = self.read_indexed_source().await?.filter(|_| has_copy);
         if indexed_source.is_some_and(|source| !is_requested || source >= self.entry.source) {
             return Ok((SalvageState::Exported, 0));
@@ -163,9 +162,10 @@ impl<'a> Export<'a> {
             }
             (None, _) => {}
         }
-        if let Some(copy) = copy {
-            self.update_attributes(&copy.attributes).await?;
-        }
+        // An export from other records may have made the copy, or have opened its upload.
+        let (_, record) = self.gateway.locate_key(&self.object_key).await?;
+        self.update_attributes(&record.into_object().ok_or(StoreError::NoSuchKey)?.attributes)
+            .await?;
         self.put_index_entry(admission).await?;
         Ok((SalvageState::Exported, 0))
     }
@@ -192,10 +192,10 @@ impl<'a> Export<'a> {
         if *tags != stored.tags {
             changes.push(AttributeChange::Tags(tags.clone()));
         }
-        if lock.legal_hold == Some(true) {
+        if lock.legal_hold == Some(true) && stored.lock.legal_hold != Some(true) {
             changes.push(AttributeChange::LegalHold(true));
         }
-        if let Some(retention) = lock.retention {
+        if let Some(retention) = lock.retention.filter(|&it| Some(it) != stored.lock.retention) {
             let retention = Some(combine_retentions(retention, stored.lock.retention));
             changes.push(AttributeChange::Retention { retention, bypasses_governance: true });
         }
