@@ -12,14 +12,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use barrow_protocol::StoreError;
+use barrow_protocol::records::{BUCKET_COPY_SCOPE, BUCKET_SCOPE, BucketRecord};
 use barrow_set_client::SetClient;
-use barrow_types::{RegisterId, SET_SIZE, SetId, mark_rare_branch};
+use barrow_types::{RegisterId, SET_SIZE, SetGeneration, SetId, mark_rare_branch};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::disks::{MemberDisk, list_disk_names, read_disk_records};
+use super::disks::{MemberDisk, list_disk_names, list_set_names, read_disk_records};
 use super::joining::Transfer;
 use super::{ClusterRecord, KINDS, merge_records};
 use crate::state::Gateway;
@@ -58,6 +59,28 @@ impl Gateway {
             replication.record_run(previous.replication_error.take().map_or(Ok(()), Err));
             changes.record_run(previous.stuck_change.take().map_or(Ok(()), Err));
         }
+    }
+
+    /// Returns once every bucket is on a second set. Release 0.1.0 stored a bucket only on its home,
+    /// and the passes copy it some seconds after an upgrade.
+    pub async fn complete_bucket_copies(&self) -> Result<(), StoreError> {
+        let sets = self.cluster.list_active_sets();
+        let format_generation = self.cluster.get_retirements().get_format_generation();
+        if format_generation != SetGeneration::FIRST || sets.len() < 2 {
+            return Ok(());
+        }
+        let copy_buckets = async |index: usize| {
+            let pair = [index, (index + 1) % sets.len()].map(|index| sets[index].clone());
+            let names = list_set_names(&pair[0], &[BUCKET_SCOPE]).await?;
+            let copied_names = list_set_names(&pair[1], &[BUCKET_COPY_SCOPE]).await?;
+            let transfer =
+                &Transfer { gateway: self, targets: &pair[1..], live_sets: &pair, survivors: &[] };
+            for name in names.difference(&copied_names) {
+                transfer.copy_record::<BucketRecord>(name).await?;
+            }
+            Ok(())
+        };
+        try_join_all((0..sets.len()).map(copy_buckets)).await.map(drop)
     }
 
     async fn run_pass(

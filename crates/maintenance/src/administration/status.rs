@@ -28,7 +28,13 @@ impl Administration {
     /// Reports `Healthy` only if everything that was acknowledged before the call is fsynced on 12
     /// disks. It waits up to [`LATE_THRESHOLD`] while work in progress can improve the health.
     pub async fn get_cluster_status(&self) -> ClusterStatus {
-        self.get_current_map_status(Some(Instant::now())).await
+        let status = self.get_current_map_status(Some(Instant::now())).await;
+        // A healthy cluster keeps its buckets if it loses a set.
+        if status.health == Health::Healthy && self.gateway.complete_bucket_copies().await.is_err()
+        {
+            return ClusterStatus { health: Health::Unknown, ..status };
+        }
+        status
     }
 
     /// Does not wait, and does not count work in progress as lost redundancy.
