@@ -127,6 +127,8 @@ pub(crate) fn convert_error(error: RetirementError) -> S3Error {
         | RetirementError::SetNotLost { .. }
         | RetirementError::ClusterRecordsUnknown
         | RetirementError::TooFewDatabases { .. }
+        | RetirementError::KeysTooLarge { .. }
+        | RetirementError::ImportOutOfSpace { .. }
         | RetirementError::OtherSetLost { .. }
         | RetirementError::NoOldDisk { .. }
         | RetirementError::InvalidOldDisk(_) => ErrorCode::InvalidRequest,

@@ -53,6 +53,7 @@ pub use permits::{
     BodyRequest, BodySource, MIN_REQUEST_TIMEOUT, MIN_START_TIMEOUT, UploadChecksum, WriteError,
 };
 pub use policy::run_with_change_source;
+pub use put::MAX_INLINE_SIZE;
 pub use request_watch::RequestWatch;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, SourceVersion, UploadParts};
 pub use revocations::RevocationError;

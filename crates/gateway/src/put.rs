@@ -31,7 +31,7 @@ use crate::state::Gateway;
 
 /// An object of up to this size is stored in its key's register. Twelve copies of it take no more
 /// space than the directories, shard files and manifests of a sharded object do.
-pub(crate) const MAX_INLINE_SIZE: u64 = 12 * 1024;
+pub const MAX_INLINE_SIZE: u64 = 12 * 1024;
 /// Clients download an object of this size in ranges and resume it, so it waits for an HTTP date of
 /// its own. A smaller one does not, since its key could then be overwritten only once a second.
 const MIN_RESUMABLE_SIZE: u64 = 5 << 20;

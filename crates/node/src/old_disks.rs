@@ -55,10 +55,17 @@ impl OldDisks {
         self.mounted_volumes.lock().insert(path.to_owned(), volume);
     }
 
-    fn list_open_disks(&self, volume: &OldVolume) -> Vec<ReadOnlyDisk> {
-        let openings = self.openings.lock();
-        let openings = openings.iter().filter(|(disk, _)| disk.volume == *volume);
-        openings.filter_map(|(_, (opening, _))| opening.get().cloned()).collect()
+    /// Makes the next calls on `volume` independent of what earlier ones have read and failed to read.
+    fn refresh_openings(&self, volume: &OldVolume) {
+        let mut openings = self.openings.lock();
+        for (disk, (opening, _)) in openings.iter_mut().filter(|(disk, _)| disk.volume == *volume) {
+            if disk.directory.is_empty() && matches!(volume, OldVolume::Position(_)) {
+                // The disk's own opening may have changed the database, or been recovering it.
+                *opening = Opening::default();
+            } else if let Some(opening) = opening.get() {
+                opening.reset_failure_count();
+            }
+        }
     }
 }
 
@@ -127,9 +134,8 @@ impl Node {
 
     async fn find_old_disks(&self, volume: &OldVolume, origin: Origin) -> DiskResult<Vec<OldDisk>> {
         let (io, mut disks) = (self.access_volume(volume)?, Vec::new());
-        // Every command begins with this call, and must not get the cached errors of an earlier one.
-        let openings = self.old_disks.list_open_disks(volume);
-        openings.iter().for_each(ReadOnlyDisk::reset_failure_count);
+        // Every command begins with this call.
+        self.old_disks.refresh_openings(volume);
         // The root comes first, because a reset moves its label to a subdirectory.
         disks.extend(self.identify_old_disk(&io, volume, "", origin).await?);
         for directory in io.list_retired_directories().await? {

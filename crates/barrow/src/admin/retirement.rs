@@ -24,6 +24,9 @@ pub struct ResetArguments {
     /// Start the set without the keys that an interrupted reset with --from has not imported yet
     #[arg(long, conflicts_with = "directories")]
     abandon_import: bool,
+    /// Start the named sets even without the keys for which they lack 4 old disks or space. `salvage --export` can copy those
+    #[arg(long)]
+    omit_keys: bool,
     /// Confirm that the set's objects are lost until `salvage` restores or exports them from 8 old disks
     #[arg(long, required = true)]
     accept_data_loss: bool,
@@ -36,6 +39,7 @@ pub async fn reset_sets(arguments: ResetArguments) -> Result<()> {
         sets: arguments.sets.into_iter().map(SetId).collect(),
         paths: convert_paths(&arguments.directories)?,
         abandons_import: arguments.abandon_import,
+        omits_keys: arguments.omit_keys,
     };
     let report = arguments.config.create_admin_client()?.call_newest_node(&call).await?;
     for (set, other) in

@@ -324,7 +324,7 @@ async fn masters_on_an_added_set_survive_the_loss_of_the_first_set() -> Result<(
         Ok(client.verify_object(BUCKET, &key, get_content()).await.map(|()| true)?)
     })
     .await?;
-    cluster.run_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await?;
+    cluster.run_command(&["admin", "reset-set", "0", "--omit-keys", "--accept-data-loss"]).await?;
     client.verify_object(BUCKET, &key, get_content()).await?;
     assert_eq!(list_keys(&client).await?, [key]);
     client.put_object(BUCKET, "after", get_content()).await?;
@@ -343,7 +343,8 @@ async fn disks_that_restart_during_a_reset_do_not_serve_without_the_forwards() -
         cluster.set_fault(&disk.id, "--sync-time 1s").await?;
     }
 
-    let reset_set = || cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]);
+    let reset_set =
+        || cluster.try_command(&["admin", "reset-set", "0", "--omit-keys", "--accept-data-loss"]);
     let (other_disks, has_reset_ended) = (&cluster.list_disks()[3..12], Cell::new(false));
     let is_formatted = |disk: &&Disk| disk.path.join("label").exists();
     let restart_nodes = async {

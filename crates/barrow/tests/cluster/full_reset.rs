@@ -1,11 +1,11 @@
 //! The reset of a set whose survivors are full.
 
 use anyhow::Result;
-use barrow_client::Content;
+use barrow_client::{Client, Content};
 use barrow_config::EXPORT_BUCKET;
 use barrow_testkit::{Cluster, wait_until};
 
-use crate::lost_objects::reset_set;
+use crate::lost_objects::{reset_set, try_reset};
 use crate::repair::wait_for_status;
 use crate::salvage::{check_salvage, replace_disks};
 use crate::salvage_export::read_index;
@@ -33,31 +33,66 @@ async fn fill_survivors(cluster: &Cluster, free_bytes: u64) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for_reset_output(cluster: &Cluster, expected: &str) -> Result<()> {
-    wait_until(&format!("reset-set prints {expected:?}"), || async {
-        let output =
-            cluster.try_command(&["admin", "reset-set", "0", "--accept-data-loss"]).await?;
-        let text = String::from_utf8([output.stdout, output.stderr].concat())?;
-        anyhow::ensure!(text.contains(expected), "{text}");
+/// Repeats the reset of `sets` until it gives the `expected` exit status and text.
+pub async fn wait_for_reset_output(
+    cluster: &Cluster,
+    sets: &str,
+    expected: (i32, &str),
+) -> Result<()> {
+    wait_until(&format!("reset-set gives {expected:?}"), || async {
+        let (status, text) = try_reset(cluster, sets, &[]).await?;
+        assert!(status != 0 || expected.0 == 0, "the reset has succeeded: {text}");
+        anyhow::ensure!(status == expected.0 && text.contains(expected.1), "{text}");
         Ok(true)
     })
     .await
 }
 
-#[tokio::test]
-async fn reset_refuses_full_survivors_or_leaves_keys_to_an_export() -> Result<()> {
-    let (cluster, client) = &start_cluster().await?;
+/// Returns a cluster whose set has 3.6 MB of inline objects, and 7 survivors.
+async fn lose_set_with_inline_objects() -> Result<(Cluster, Client)> {
+    let (cluster, client) = start_cluster().await?;
     for index in 0..300 {
         client.put_object(BUCKET, &index.to_string(), Content::new(index, 12_000)).await?;
     }
     cluster.wait_until_healthy().await?;
-    replace_disks(cluster, 0..5, "old").await?;
+    replace_disks(&cluster, 0..5, "old").await?;
+    Ok((cluster, client))
+}
+
+#[tokio::test]
+async fn reset_that_fills_its_set_stays_pending_until_larger_disks_take_all_keys() -> Result<()> {
+    let (cluster, client) = &lose_set_with_inline_objects().await?;
+    // That has space for the estimate, but not for the pages and the log of a database.
+    fill_survivors(cluster, 4700 * KIB).await?;
+    for _ in 0..2 {
+        wait_for_reset_output(cluster, "0", (2, "has not finished, because set 0 has no space"))
+            .await?;
+    }
+    assert_eq!(cluster.get_status().await?["sets"][0]["is_reset_pending"], true);
+
+    let survivors = replace_disks(cluster, 5..12, "full").await?;
+    wait_until("the set is reset", || async {
+        let (status, text) = try_reset(cluster, "0", &survivors).await?;
+        anyhow::ensure!(status == 0, "{text}");
+        Ok(true)
+    })
+    .await?;
+    let objects = wait_for_answer(async || client.list_objects(BUCKET, "").await).await??;
+    assert_eq!(objects.len(), 300);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reset_refuses_full_survivors_or_leaves_keys_to_an_export() -> Result<()> {
+    let (cluster, client) = &lose_set_with_inline_objects().await?;
     fill_survivors(cluster, 100 * KIB).await?;
-    wait_for_reset_output(cluster, "nothing was changed").await?;
+    wait_for_reset_output(cluster, "0 --omit-keys", (2, "no space for its successor")).await?;
+    fill_survivors(cluster, 2000 * KIB).await?;
+    wait_for_reset_output(cluster, "0", (2, "nothing was changed, because the keys of set 0"))
+        .await?;
     assert!(!cluster.list_disks()[11].path.join("retired").exists());
 
-    fill_survivors(cluster, 2000 * KIB).await?;
-    wait_for_reset_output(cluster, "had no space for its keys").await?;
+    wait_for_reset_output(cluster, "0 --omit-keys", (0, "had no space for its keys")).await?;
     wait_until("the set serves", || async { Ok(client.list_objects(BUCKET, "").await.is_ok()) })
         .await?;
     cluster.clear_fault("all").await?;
@@ -84,7 +119,7 @@ async fn reset_stores_the_buckets_in_a_reserve_that_is_too_low_for_new_ones() ->
     cluster.wait_until_healthy().await?;
     replace_disks(cluster, 0..5, "old").await?;
     fill_survivors(cluster, 1400 * KIB).await?;
-    wait_for_reset_output(cluster, "serves again").await?;
+    wait_for_reset_output(cluster, "0", (0, "serves again")).await?;
     assert_eq!(wait_for_answer(async || client.list_objects(BUCKET, "").await).await??.len(), 1);
     Ok(())
 }

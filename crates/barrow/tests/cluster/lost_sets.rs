@@ -9,6 +9,7 @@ use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId};
 use futures::future::join_all;
 
+use crate::lost_objects::try_forced_reset;
 use crate::salvage::replace_disks;
 use crate::{KIB, configure_cluster};
 
@@ -66,9 +67,10 @@ impl Site {
     }
 
     pub async fn reset_lost_set(&self) -> Result<()> {
-        let command = ["admin", "reset-set", "1", "--accept-data-loss"];
         wait_until("the set is reset", || async {
-            self.cluster.run_command(&command).await.map(|_| true)
+            let (status, text) = try_forced_reset(&self.cluster, "1", &[]).await?;
+            anyhow::ensure!(status == 0, "{text}");
+            Ok(true)
         })
         .await
     }

@@ -121,7 +121,8 @@ impl Site {
     async fn reset_sets(&self, nodes: &[usize], sets: &[u32]) -> Result<()> {
         self.cluster.wipe_nodes(nodes.to_vec()).await?;
         for set in sets {
-            let command = ["admin", "reset-set", &set.to_string(), "--accept-data-loss"];
+            let set = &set.to_string();
+            let command = ["admin", "reset-set", set, "--omit-keys", "--accept-data-loss"];
             let reset_set = || async { self.cluster.run_command(&command).await.map(|_| true) };
             wait_until("the set is reset", reset_set).await?;
         }

@@ -10,6 +10,7 @@ use barrow_testkit::{Cluster, Disk, wait_until};
 use crate::expansion::{
     configure_one_set, get_content, list_keys, run_with_config, upload_master_to_set,
 };
+use crate::full_reset::wait_for_reset_output;
 use crate::lost_objects::{reset_set, reset_set_from, try_reset};
 use crate::lost_sets::{LOST_SET, Site};
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
@@ -231,6 +232,27 @@ async fn disk_of_another_set_starts_no_set_without_its_keys() -> Result<()> {
 }
 
 #[tokio::test]
+async fn set_starts_without_its_keys_only_if_a_command_with_omit_keys_names_it() -> Result<()> {
+    let (cluster, _) =
+        &start_cluster_with(crate::configure_cluster().with_disks_per_node(2)).await?;
+    cluster.wait_until_healthy().await?;
+    // Set 0 keeps 3 databases, and set 1 keeps 7.
+    cluster.kill_nodes(0..9).await?;
+    for (index, node) in cluster.nodes[..9].iter().enumerate() {
+        for disk in &node.disks[..if index < 5 { 2 } else { 1 }] {
+            fs::remove_dir_all(&disk.path).and_then(|()| fs::create_dir(&disk.path))?;
+        }
+    }
+    cluster.start_nodes(0..9).await?;
+
+    check_refusal(cluster, &[], "nothing was changed, because set 0 has 3 old disks").await?;
+    wait_for_reset_output(cluster, "0 --omit-keys", (0, "set 1 needs a reset too")).await?;
+    let expected = (2, "has not finished, because set 0 has 3 old disks");
+    wait_for_reset_output(cluster, "1 --omit-keys", expected).await?;
+    wait_for_reset_output(cluster, "0 --omit-keys", (0, "Set 0 did not get its keys")).await
+}
+
+#[tokio::test]
 async fn reset_imports_hundreds_of_versions_with_the_changes_that_survivors_missed() -> Result<()> {
     let (cluster, client) = &start_cluster().await?;
     client.set_versioning(BUCKET, "Enabled").await?;
@@ -291,7 +313,8 @@ async fn reset_with_an_outdated_file_waits_for_the_added_nodes() -> Result<()> {
         node.command[2] = format!("--config={}", old_path.display());
     }
     cluster.wipe_nodes(0..4).await?;
-    let reset_set = || run_with_config(old_path, "admin reset-set 0 --accept-data-loss");
+    let reset_set =
+        || run_with_config(old_path, "admin reset-set 0 --omit-keys --accept-data-loss");
 
     let files = list_member_files(&cluster);
     wait_until("the reset refuses", || async {

@@ -137,10 +137,12 @@ impl History {
         // Some losses with fewer than 4 survivors have just enough further disks.
         let mounted =
             &images[..if [1, 2].contains(&survivor_count) { 4 - survivor_count } else { 0 }];
+        let omits_keys = survivor_count + mounted.len() < 4;
+        let sets = if omits_keys { "1 --omit-keys" } else { "1" };
         let delay = Duration::from_millis(self.random.u64(..300));
-        _ = timeout(delay, try_reset(&site.cluster, "1", mounted)).await;
+        _ = timeout(delay, try_reset(&site.cluster, sets, mounted)).await;
         wait_until("the set is reset", || async {
-            let (status, text) = try_reset(&site.cluster, "1", mounted).await?;
+            let (status, text) = try_reset(&site.cluster, sets, mounted).await?;
             ensure!(status == 0 || text.contains("recovers without a reset"), "{text}");
             Ok(true)
         })
@@ -149,7 +151,7 @@ impl History {
             status["sets"][1]["live_disk_count"] == 12
         })
         .await?;
-        if survivor_count + mounted.len() < 4 {
+        if omits_keys {
             for (key, versions) in &mut self.keys {
                 let objects = versions
                     .drain(..)

@@ -21,6 +21,8 @@ pub(super) struct PendingSet<'a> {
     pub set: SetClient,
     /// `None` if the set imports no keys.
     pub predecessor: Option<Predecessor<'a>>,
+    /// Whether it may become active without the keys for which it has no space.
+    pub may_omit_keys: bool,
 }
 
 pub(super) struct Import<'a> {
@@ -61,13 +63,12 @@ impl Import<'_> {
         self.gateway.restore_forward(key, forward).await
     }
 
-    /// Imports the keys of `predecessor` in their order, while `set` has space and no other reset has
+    /// Imports the keys of `successor` in their order, while it has space and no other reset has
     /// completed it.
-    pub async fn import_keys(
-        &self,
-        set: &SetClient,
-        predecessor: &Predecessor<'_>,
-    ) -> Result<(), RetirementError> {
+    pub async fn import_keys(&self, successor: &PendingSet<'_>) -> Result<(), RetirementError> {
+        let PendingSet { set, predecessor: Some(predecessor), may_omit_keys } = successor else {
+            return Ok(());
+        };
         let mut next_start = Some(String::new());
         while let Some(start) = next_start {
             let keys;
@@ -80,6 +81,10 @@ impl Import<'_> {
                 result = join_all(imports).await.into_iter().collect::<Result<(), _>>();
             }
             if let Err(RetirementError::Store(StoreError::StorageFull { .. })) = result {
+                if !may_omit_keys {
+                    let first_key = first_key.to_string();
+                    return Err(RetirementError::ImportOutOfSpace { set: set.id.0, first_key });
+                }
                 tracing::warn!(set = set.id.0, %first_key, "the reset omits keys for lack of space");
                 self.report.lock().first_omitted_keys.push((set.id, first_key.to_string()));
                 break;

@@ -3,6 +3,7 @@
 //! | Step | Module | Effect |
 //! |---|---|---|
 //! | 1 | `predecessor` | A reset refuses unless a live set or 4 old databases have the cluster records |
+//! | | `space` | Unless the operator accepts an omission, it also needs 4 old databases of each set, and space for their keys |
 //! | 2 | `fence` | The 12 disks move their files aside, and form an empty, *pending* successor |
 //! | 3 | `reset`, `import` | It gets the cluster records, its forwards and, from 4 old databases, its keys |
 //! | 4 | `reset` | It becomes active, and serves. Its imported objects are lost |
@@ -29,6 +30,10 @@ mod space;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::OldDisk;
 use barrow_set_client::UpgradeError;
+
+const SPACE_ADVICE: &str = "mount the full disks at other paths and empty disks in their place, and \
+                            reset the set with --from for each. With --omit-keys, it starts without \
+                            the keys that do not fit";
 
 #[derive(Debug, thiserror::Error)]
 pub enum RetirementError {
@@ -63,13 +68,25 @@ pub enum RetirementError {
     )]
     ClusterRecordsUnknown,
     #[error(
-        "nothing was changed, because set {set} has {database_count} old disks with the complete \
-         records of its last generation, and its keys need 4; name further disks, or omit --from to \
-         start the set without its keys. A disk that a release before 0.4.0 has formatted counts \
-         only at its position{}",
+        "{}, because set {set} has {database_count} old disks with the complete records of its last \
+         generation, and its keys need 4; name further disks with --from, or reset it with \
+         --omit-keys and without --from to start it without its keys. A disk that a release before \
+         0.4.0 has formatted counts only at its position{}",
+        if *is_pending { "the reset has not finished" } else { "nothing was changed" },
         list_causes(failures)
     )]
-    TooFewDatabases { set: u32, database_count: usize, failures: Vec<String> },
+    TooFewDatabases { set: u32, is_pending: bool, database_count: usize, failures: Vec<String> },
+    #[error(
+        "nothing was changed, because the keys of set {set} need at least {required_bytes} bytes on \
+         each disk, which these lack: {}; {SPACE_ADVICE}",
+        disks.join(", ")
+    )]
+    KeysTooLarge { set: u32, required_bytes: u64, disks: Vec<String> },
+    #[error(
+        "the reset has not finished, because set {set} has no space for its keys from \
+         {first_key:?} on; {SPACE_ADVICE}"
+    )]
+    ImportOutOfSpace { set: u32, first_key: String },
     #[error(
         "nothing was changed, because set {set} is lost too; only the last reset reads the disks of \
          --from, so name all lost sets in this command"

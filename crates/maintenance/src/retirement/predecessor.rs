@@ -61,7 +61,7 @@ impl<'a> Predecessor<'a> {
         Ok(Self { set: set.id, disks })
     }
 
-    pub fn count_databases(&self) -> usize {
+    fn count_databases(&self) -> usize {
         count_complete_databases(&self.disks.members)
     }
 
@@ -88,6 +88,16 @@ impl<'a> Predecessor<'a> {
             return Ok(false);
         }
         self.require_all_records().map(|()| true)
+    }
+
+    /// Returns the refusal of a reset that [`Self::check_records`] leaves without keys.
+    pub fn describe_missing_databases(&self, is_pending: bool) -> RetirementError {
+        RetirementError::TooFewDatabases {
+            set: self.set.0,
+            is_pending,
+            database_count: self.count_databases(),
+            failures: Vec::from_iter(self.disks.describe_skipped_records()),
+        }
     }
 
     pub async fn read_record<R: RegisterRecord>(&self, id: RegisterId) -> Result<R, StoreError> {

@@ -21,7 +21,7 @@ use super::RetirementError;
 use super::import::{Import, PendingSet};
 use super::old_member::describe_location;
 use super::predecessor::Predecessor;
-use super::space::check_space;
+use super::space::{check_space, check_space_for_keys};
 use crate::administration::Administration;
 
 /// How long the disks of a successor may take to catch up.
@@ -36,6 +36,16 @@ pub struct ResetRequest {
     /// Whether `sets` may start without the keys that the old disks of an interrupted reset have.
     #[serde(default)]
     pub abandons_import: bool,
+    /// Whether `sets` may start without the keys for which they lack old databases or space.
+    #[serde(default)]
+    pub omits_keys: bool,
+}
+
+impl ResetRequest {
+    /// A reset also fills the pending successors of other commands, for which this one does not speak.
+    fn permits_omission(&self, set: SetId) -> bool {
+        self.omits_keys && self.sets.contains(&set)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,6 +112,9 @@ impl Administration {
             if named_sets.contains(&set.id) || !named_sets.is_subset(ids) {
                 imports.merge_retirements(&self.check_mounted_disks(set, &mounted).await?);
             }
+            if matches!(plan, ResetPlan::Retire { .. }) && !request.omits_keys {
+                self.check_import(set, request, &mounted).await?;
+            }
         }
 
         // The nodes of the successors learn this before their disks are retired.
@@ -135,11 +148,41 @@ impl Administration {
             let generation = predecessor.disks.members[0].disk.generation;
             return Ok(Retirements::from_expected_import(set.id, generation));
         }
-        Err(RetirementError::TooFewDatabases {
-            set: set.id.0,
-            database_count: predecessor.count_databases(),
-            failures: Vec::from_iter(predecessor.disks.describe_skipped_records()),
-        })
+        Err(predecessor.describe_missing_databases(false))
+    }
+
+    /// Fails if the successor of `set` would lack keys. The operator must learn that before the
+    /// retirement, while old disks can still return to their positions.
+    async fn check_import(
+        &self,
+        set: &SetClient,
+        request: &ResetRequest,
+        mounted: &[OldDisk],
+    ) -> Result<(), RetirementError> {
+        let predecessor = self.find_predecessor(set, mounted).await?;
+        match predecessor.check_records()? {
+            true => check_space_for_keys(set, &predecessor).await,
+            false => self.check_empty_start(set.id, request, &predecessor),
+        }
+    }
+
+    /// Fails unless `request` lets the set `id` start although `predecessor` has too few databases.
+    fn check_empty_start(
+        &self,
+        id: SetId,
+        request: &ResetRequest,
+        predecessor: &Predecessor<'_>,
+    ) -> Result<(), RetirementError> {
+        let retirements = self.cluster.get_retirements();
+        if request.abandons_import && request.sets.contains(&id) {
+            Ok(())
+        } else if retirements.expects_import(id) {
+            Err(RetirementError::ImportUnfinished { set: id.0 })
+        } else if request.permits_omission(id) {
+            Ok(())
+        } else {
+            Err(predecessor.describe_missing_databases(retirements.is_pending(id)))
+        }
     }
 
     fn list_latest_generations(&self) -> Vec<SetClient> {
@@ -198,7 +241,8 @@ impl Administration {
                     true => None,
                     false => self.open_predecessor(set, request, mounted, &mut report).await?,
                 };
-                successors.push(PendingSet { set: set.clone(), predecessor });
+                let may_omit_keys = request.permits_omission(set.id);
+                successors.push(PendingSet { set: set.clone(), predecessor, may_omit_keys });
             }
             self.copy_cluster_records(&successors, &sets, &retirements).await?;
             // Those records can reveal further sets and retirements.
@@ -229,10 +273,7 @@ impl Administration {
             return Ok(Some(predecessor));
         }
         self.require_announcement(set).await?;
-        let is_abandoned = request.abandons_import && request.sets.contains(&set.id);
-        if self.cluster.get_retirements().expects_import(set.id) && !is_abandoned {
-            return Err(RetirementError::ImportUnfinished { set: set.id.0 });
-        }
+        self.check_empty_start(set.id, request, &predecessor)?;
         match self.gateway.has_any_version(set).await? {
             true => report.incomplete_sets.push(set.id),
             false => report.empty_sets.push(set.id),
@@ -250,7 +291,7 @@ impl Administration {
     ) -> Result<(), RetirementError> {
         let mut sources = Vec::from_iter(sets.iter().filter(|set| retirements.is_complete(set.id)));
         let (mut targets, mut predecessors) = (Vec::new(), Vec::new());
-        for PendingSet { set, predecessor } in successors {
+        for PendingSet { set, predecessor, .. } in successors {
             targets.push(set.clone());
             predecessors.extend(predecessor);
             sources.extend(predecessor.as_ref().map(|_| set));
@@ -279,10 +320,8 @@ impl Administration {
         for set in sets {
             import.restore_forwards(set).await?;
         }
-        for PendingSet { set, predecessor } in successors {
-            if let Some(predecessor) = predecessor {
-                import.import_keys(set, predecessor).await?;
-            }
+        for successor in successors {
+            import.import_keys(successor).await?;
         }
         Ok(report.into_inner())
     }

@@ -113,7 +113,9 @@ pub async fn reset_sets(
             let ids =
                 if mounted.is_empty() { [set].into() } else { sets.iter().copied().collect() };
             let paths = mount_drives(world, mounted);
-            let reset = |node| run_reset(node, set, ids, paths, first_omitted_keys.clone());
+            let request = ResetRequest { sets: ids, paths, ..ResetRequest::default() };
+            let reset =
+                |node| run_reset(node, set, request, sets.to_vec(), first_omitted_keys.clone());
             let result = call_node(world, choose_newest_node(world), reset).await;
             if result.as_ref().is_err_and(|error| !error.is::<RetirementError>()) {
                 let full_sets = sets.iter().filter(|&&set| outcome.has_had_full_drive(world, set));
@@ -140,15 +142,33 @@ pub async fn reset_sets(
     .await
 }
 
-/// Returns the generation and the revoked keys of the successor `id`, if that is active.
+/// Returns the generation and the revoked keys of the successor `id`, if that is active. If `request`
+/// is refused because keys would be absent, it accepts that for all `lost_sets`.
 async fn run_reset(
     node: Arc<Administration>,
     id: SetId,
-    ids: BTreeSet<SetId>,
-    paths: Vec<String>,
+    request: ResetRequest,
+    lost_sets: Vec<SetId>,
     first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
-    let result = node.reset_sets(&ResetRequest { sets: ids, paths, abandons_import: false }).await;
+    let result = match node.reset_sets(&request).await {
+        Ok(report) => {
+            let has_omission = !report.empty_sets.is_empty()
+                || !report.incomplete_sets.is_empty()
+                || !report.first_omitted_keys.is_empty();
+            assert!(!has_omission, "a reset without omits_keys has omitted keys: {report:?}");
+            Ok(report)
+        }
+        Err(
+            RetirementError::TooFewDatabases { .. }
+            | RetirementError::KeysTooLarge { .. }
+            | RetirementError::ImportOutOfSpace { .. },
+        ) => {
+            let sets = BTreeSet::from_iter(lost_sets);
+            node.reset_sets(&ResetRequest { sets, omits_keys: true, ..request }).await
+        }
+        Err(error) => Err(error),
+    };
     first_omitted_keys.lock().extend(result.iter().flat_map(|it| it.first_omitted_keys.clone()));
     match result {
         Ok(report) if !report.activated_sets.contains(&id) => return Ok(None),

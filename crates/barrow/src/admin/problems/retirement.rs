@@ -11,7 +11,7 @@ use crate::admin::status::list_disks;
 pub fn find_pending_reset(set: &SetStatus) -> Option<Problem> {
     let cause = "it does not serve until its own reset or that of another set has finished";
     let next_step = "Start all nodes, and reset any other lost set. If `barrow admin reset-set` has \
-                     failed for a set, repeat it for that one.";
+                     failed for a set, follow its message, and repeat it for that one.";
     set.is_reset_pending.then(|| {
         Problem::new(Critical, format!("set {}", set.set), "reset unfinished", cause, next_step)
     })

@@ -225,7 +225,7 @@ async fn set_that_lost_every_disk_learns_the_revocations_again() -> Result<()> {
     cluster.kill_nodes(nodes.clone()).await?;
     nodes.iter().try_for_each(|&index| cluster.nodes[index].disks[0].wipe_files())?;
     cluster.start_nodes(nodes.clone()).await?;
-    let reset = ["admin", "reset-set", "1", "--accept-data-loss"];
+    let reset = ["admin", "reset-set", "1", "--omit-keys", "--accept-data-loss"];
     wait_until("the set is reset", || async { cluster.run_command(&reset).await.map(|_| true) })
         .await?;
 
