@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -182,9 +183,12 @@ def test_lost_versions_are_refilled_under_their_own_ids(tmp_path):
             run_block(first, tmp_path, read_blocks("runbook.md#restore-lost-objects")[0], 2)
             with pytest.raises(ClientError, match="lost"):
                 source.get_object(Bucket=BUCKET, Key="reel0")
+            erasure = ("erase-retired", str(lost_set), "--accept-data-loss")
+            assert "refill-lost` needs its list of parts" in first.run_admin(*erasure).stderr
             refill = read_blocks("runbook.md#refill-from-the-second-site")[0]
             output = run_block(first, tmp_path, refill, 2)
             assert re.search(r"uncopied.*: still lost: no remote has a copy", output)
+            assert first.run_admin(*erasure).returncode == 0
 
             for version in source.list_object_versions(Bucket=BUCKET, Prefix="un")["Versions"]:
                 source.delete_object(
@@ -196,3 +200,27 @@ def test_lost_versions_are_refilled_under_their_own_ids(tmp_path):
             assert first.run_admin("at-risk").returncode == 0
             assert first.run_admin("verify", f"{BUCKET}/reel0").returncode == 0
             run_block(first, tmp_path, refill)
+
+
+def test_refill_reads_the_lists_of_parts_from_a_mounted_disk(tmp_path):
+    with run_cluster("http") as second, run_cluster("http") as first:
+        replicator = create_replicator(second)
+        first.add_settings(describe_remote("dr", second.endpoint, replicator, tmp_path, [BUCKET]))
+        start_replication(first, second, tmp_path)
+        upload_masters(first.create_client(), tmp_path, ["reel0"])
+        wait_until_equal(first)
+        expected = read_versions(first.create_client(), BUCKET)
+        disks = json.loads(first.run_admin("inspect", f"{BUCKET}/reel0", "--json").stdout)["disks"]
+        with first.restart_all_nodes(disks[:5]):
+            reset = ("reset-set", "0", "--accept-data-loss")
+            wait_until(lambda: first.run_admin(*reset).returncode == 0)
+            survivor = Path(first.description["config"]).parent / disks[11]
+            shutil.copytree(next((survivor / "retired").iterdir()), tmp_path / "old")
+            erasure = ("erase-retired", "0", "--abandon-lost-objects", "--accept-data-loss")
+            wait_until(lambda: first.run_admin(*erasure).returncode == 0)
+            run_block(first, tmp_path, read_blocks("runbook.md#restore-lost-objects")[0], 2)
+
+            refill = ("refill-lost", str(tmp_path / "lost.json"))
+            assert "name an old disk of its set with --from" in first.run_admin(*refill).stdout
+            assert first.run_admin(*refill, f"--from={tmp_path / 'old'}").returncode == 0
+            assert read_versions(first.create_client(), BUCKET) == expected

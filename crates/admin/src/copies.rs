@@ -25,6 +25,9 @@ impl AdminCall for CompareCopies {
 pub struct RefillObject {
     pub key: ObjectKey,
     pub upload_id: String,
+    /// The directories in which further old disks are mounted.
+    #[serde(default)]
+    pub paths: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,7 +66,10 @@ impl AdminApi {
         let copy = self.node.delivery.find_remote_copy(&call.key, version).await;
         let Some(copy) = copy.map_err(convert_error)? else { return Ok(RefillProgress::NoCopy) };
         let read_range = |range| copy.read_range(range);
-        Ok(match self.node.administration.refill_object(&key, object, read_range).await? {
+        let administration = &self.node.administration;
+        let mounted = administration.find_mounted_disks(&call.paths).await;
+        let mounted = mounted.map_err(crate::retirement::convert_error)?;
+        Ok(match administration.refill_object(&key, object, mounted, read_range).await? {
             Some(remaining_bytes) => RefillProgress::Incomplete { remaining_bytes },
             None => RefillProgress::Complete,
         })

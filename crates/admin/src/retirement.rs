@@ -66,6 +66,9 @@ impl AdminCall for SalvageKey {
 #[derive(Serialize, Deserialize)]
 pub struct EraseRetired {
     pub set: SetId,
+    /// Whether the data is erased although a salvage or a refill of lost objects needs it.
+    #[serde(default)]
+    pub abandons_lost_objects: bool,
 }
 
 impl AdminCall for EraseRetired {
@@ -110,11 +113,21 @@ pub(crate) async fn route_call(api: &AdminApi, name: &str, body: &[u8]) -> Resul
             )
         }
         EraseRetired::NAME => {
-            let EraseRetired { set } = decode_call(body)?;
-            encode_result::<EraseRetired>(administration.erase_retired_data(set).await)
+            encode_result::<EraseRetired>(erase_retired_data(api, decode_call(body)?).await)
         }
         _ => Err(S3Error::from_unsupported(format!("The admin call {name:?}"))),
     }
+}
+
+async fn erase_retired_data(api: &AdminApi, call: EraseRetired) -> Result<(), RetirementError> {
+    // A remote that does not answer may have a copy.
+    let may_have_copy = |key, version| async move {
+        !matches!(api.node.delivery.find_remote_copy(&key, &version).await, Ok(None))
+    };
+    if !call.abandons_lost_objects {
+        api.node.administration.check_erasure(call.set, may_have_copy).await?;
+    }
+    api.node.administration.erase_retired_data(call.set).await
 }
 
 fn encode_result<C: AdminCall>(result: Result<C::Reply, RetirementError>) -> Result<Response> {
@@ -130,6 +143,8 @@ pub(crate) fn convert_error(error: RetirementError) -> S3Error {
         | RetirementError::KeysTooLarge { .. }
         | RetirementError::ImportOutOfSpace { .. }
         | RetirementError::OtherSetLost { .. }
+        | RetirementError::ResetPending { .. }
+        | RetirementError::OldDataNeeded { .. }
         | RetirementError::NoOldDisk { .. }
         | RetirementError::InvalidOldDisk(_) => ErrorCode::InvalidRequest,
         _ => ErrorCode::ServiceUnavailable,

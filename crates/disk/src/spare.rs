@@ -4,7 +4,7 @@
 //! file whose name says so. The files beside a marker are the only ones that Barrow deletes without
 //! a label, so the shards of a disk that has lost its label are safe at a spare's path.
 
-use barrow_types::{MemberIndex, SetId};
+use barrow_types::{MemberIndex, Role, SetGeneration, SetId};
 
 use crate::disk::opening::{lock_volume, read_root_record, update_label_at_opening};
 use crate::files::{create_name_file, list_paths, remove_entry, remove_if_present};
@@ -22,14 +22,27 @@ const KEPT_DIRECTORIES: [&str; 4] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpareMarker {
     /// The files are copies of this member's shards, from a disk that still has them.
-    Copy(SetId, MemberIndex),
+    Copy {
+        set: SetId,
+        member: MemberIndex,
+        /// That of the set when the copy began. Cluster version 5 does not store it.
+        generation: Option<SetGeneration>,
+    },
     Erasure,
 }
 
 impl SpareMarker {
+    /// Returns whether the files are shards of the member of `role`, in any generation.
+    pub fn is_copy_for(self, role: Role) -> bool {
+        matches!(self, Self::Copy { set, member, .. } if (set, member) == (role.set, role.member))
+    }
+
     fn to_name(self) -> String {
         match self {
-            Self::Copy(set, member) => format!("{SPARE_MARKER_PREFIX}copy-{}-{member}", set.0),
+            Self::Copy { set: SetId(set), member, generation } => {
+                let suffix = generation.map(|it| format!("-{it}")).unwrap_or_default();
+                format!("{SPARE_MARKER_PREFIX}copy-{set}-{member}{suffix}")
+            }
             Self::Erasure => format!("{SPARE_MARKER_PREFIX}{ERASURE_SUFFIX}"),
         }
     }
@@ -38,8 +51,15 @@ impl SpareMarker {
         match name.strip_prefix(SPARE_MARKER_PREFIX)? {
             ERASURE_SUFFIX => Some(Self::Erasure),
             suffix => {
-                let (set, member) = suffix.strip_prefix("copy-")?.split_once('-')?;
-                Some(Self::Copy(SetId(set.parse().ok()?), member.parse().ok()?))
+                let mut fields = suffix.strip_prefix("copy-")?.splitn(3, '-');
+                let set = SetId(fields.next()?.parse().ok()?);
+                let member = fields.next()?.parse().ok()?;
+                let generation = fields.next().map(|text| u64::from_str_radix(text, 16));
+                Some(Self::Copy {
+                    set,
+                    member,
+                    generation: generation.transpose().ok()?.map(SetGeneration),
+                })
             }
         }
     }

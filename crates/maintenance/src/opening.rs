@@ -43,10 +43,12 @@ pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> Option<DiskStatus>
             DiskStatus::new(&slot.get_name(), role.set, state, reason)
         }
     };
+    let retired_sets = slot.list_retired_sets();
     Some(DiskStatus {
         path: slot.get_directory().map(str::to_owned),
         is_retired: slot.get_contents().is_err_and(|closed| closed.is_retired),
-        has_retired_data: slot.has_retired_data(),
+        has_retired_data: retired_sets.contains(&role.set.0),
+        retired_sets,
         has_injected_faults: slot.get_io().get_faults() != Default::default(),
         has_recent_errors: slot.get_io().has_recent_error(),
         ..status

@@ -122,6 +122,6 @@ impl NodeHandler<RetireDisk> for Node {
 
 impl NodeHandler<EraseRetiredData> for Node {
     async fn handle_call(self: &Arc<Self>, call: EraseRetiredData) -> DiskResult<()> {
-        self.find_disk(call.0)?.erase_retired_data().await
+        self.find_disk(call.disk)?.erase_retired_data(call.set).await
     }
 }

@@ -5,19 +5,17 @@
 mod labels;
 mod retirement;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use barrow_disk::{
-    Disk, DiskError, DiskIo, DiskResult, DiskState, Label, SpareMarker, Volume, VolumeContents,
-};
+use barrow_disk::{Disk, DiskError, DiskIo, DiskResult, DiskState, Label, Volume, VolumeContents};
 use barrow_protocol::messages::ResetAttempt;
 use barrow_protocol::reports::SpareStatus;
 use barrow_protocol::usage::classify_entry;
 use barrow_set_client::{Cluster, SetClient, Worker};
-use barrow_types::{DiskId, Incarnation, Role};
+use barrow_types::{DiskId, Incarnation, Role, SetId};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
@@ -83,7 +81,8 @@ pub struct DiskSlot<O> {
     contents: Mutex<Result<Arc<O>, ClosedDisk>>,
     /// Applies while the disk has no member.
     spare_status: Mutex<SpareStatus>,
-    has_retired_data: AtomicBool,
+    /// The result of the last [`Self::detect_retired_data`].
+    retired_sets: Mutex<BTreeSet<SetId>>,
     /// Held while the disk is opened, formatted or retired, or gets another label.
     transition: tokio::sync::Mutex<Transition>,
     /// Signals that the jobs of a replaced disk were abandoned.
@@ -107,7 +106,7 @@ impl<O: OpenMember> DiskSlot<O> {
             cluster,
             contents: Mutex::new(Err(ClosedDisk::OPENING)),
             spare_status: Mutex::default(),
-            has_retired_data: AtomicBool::new(false),
+            retired_sets: Mutex::default(),
             transition: tokio::sync::Mutex::default(),
             abandonment: tokio::sync::Notify::new(),
         }
@@ -141,6 +140,7 @@ impl<O: OpenMember> DiskSlot<O> {
         self.get_role().is_none().then(|| SpareStatus {
             id: self.get_name(),
             path: self.get_directory().map(str::to_owned),
+            retired_sets: self.list_retired_sets(),
             ..self.spare_status.lock().clone()
         })
     }
@@ -149,9 +149,9 @@ impl<O: OpenMember> DiskSlot<O> {
         update(&mut self.spare_status.lock());
     }
 
-    /// Returns whether the disk keeps files of a retired generation beside its own.
-    pub fn has_retired_data(&self) -> bool {
-        self.has_retired_data.load(Ordering::Relaxed)
+    /// Returns the numbers of the sets of which the disk keeps files from before their resets.
+    pub fn list_retired_sets(&self) -> Vec<u32> {
+        self.retired_sets.lock().iter().map(|set| set.0).collect()
     }
 
     /// Returns the disk if it is open, even while it catches up, and otherwise why it is not.
@@ -260,7 +260,7 @@ impl<O: OpenMember> DiskSlot<O> {
         tokio::select! {
             biased;
             () = self.wait_for_other_role(None) => {}
-            () = replacement => {}
+            () = replacement => self.retired_sets.lock().clear(),
             never = task => match never {},
         }
         *self.spare_status.lock() = SpareStatus::default();
@@ -333,8 +333,8 @@ impl<O: OpenMember> DiskSlot<O> {
         let (contents, label) = loop {
             let contents = self.inspect_contents().await?;
             let label = self.choose_label(contents.clone(), role)?;
-            self.detect_retired_data().await?;
-            if !self.has_retired_data() || !self.get_io().finish_retirement(label.clone()).await? {
+            let has_retired_data = self.detect_retired_data().await?;
+            if !has_retired_data || !self.get_io().finish_retirement(label.clone()).await? {
                 break (contents, label);
             }
         };
@@ -371,18 +371,11 @@ impl<O: OpenMember> DiskSlot<O> {
     /// Precedes the first opening of the target of a move.
     async fn prepare_target(&self, role: Role) -> DiskResult<()> {
         let io = self.get_io();
-        let own_marker = SpareMarker::Copy(role.set, role.member);
-        if io.read_spare_marker().await?.is_some_and(|marker| marker != own_marker) {
+        if io.read_spare_marker().await?.is_some_and(|marker| !marker.is_copy_for(role)) {
             io.erase_marked_files().await?;
         }
         // Once this disk has started, the set refuses the nodes that have missed the move.
         self.cluster.announce_membership().await;
-        Ok(())
-    }
-
-    async fn detect_retired_data(&self) -> DiskResult<()> {
-        let directories = self.get_io().list_retired_directories().await?;
-        self.has_retired_data.store(!directories.is_empty(), Ordering::Relaxed);
         Ok(())
     }
 }

@@ -145,6 +145,11 @@ impl Retirements {
         complete.map(|successor| successor.generation)
     }
 
+    /// Returns whether a reset by release 0.5.0 or later has retired a generation of `set`.
+    pub fn has_been_reset(&self, set: SetId) -> bool {
+        self.is_pending(set) || self.find_successor(get_completion_entry(set)).is_some()
+    }
+
     /// Returns whether the latest generation of `set` has got all its records.
     pub fn is_complete(&self, set: SetId) -> bool {
         !self.is_pending(set)

@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 
 use super::output::{escape_name, print_report};
 use super::risks::{format_version_suffix, read_listed_objects};
+use super::salvage::convert_paths;
 use super::{AdminClient, ReportArguments};
 use crate::ConfigArgument;
 
@@ -34,6 +35,9 @@ pub struct RefillArguments {
     /// The output of `barrow admin at-risk --json`
     #[arg(value_name = "FILE")]
     list_path: PathBuf,
+    /// Where an old disk is mounted, on any node. It has the objects' lists of parts, if no disk of their set has stayed in place. Can be repeated
+    #[arg(long = "from", value_name = "DIRECTORY")]
+    directories: Vec<PathBuf>,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -84,7 +88,8 @@ pub async fn refill_lost_objects(arguments: RefillArguments) -> Result<ExitCode>
     let mut objects = read_listed_objects(&arguments.list_path)?;
     objects.retain(|object| object.availability != Availability::Readable);
     let client = &arguments.config.create_admin_client()?;
-    let refill = |object| async move { (refill_object(client, &object).await, object) };
+    let paths = &convert_paths(&arguments.directories)?;
+    let refill = |object| async move { (refill_object(client, &object, paths).await, object) };
     let (listed_count, mut restored_count, mut health) = (objects.len(), 0, Health::Healthy);
     let mut results = stream::iter(objects).map(refill).buffered(REFILL_CONCURRENCY);
     let mut output = io::stdout();
@@ -106,9 +111,14 @@ pub async fn refill_lost_objects(arguments: RefillArguments) -> Result<ExitCode>
     Ok(health.get_exit_code().into())
 }
 
-async fn refill_object(client: &AdminClient, object: &KeyAtRisk) -> Result<RefillProgress> {
+async fn refill_object(
+    client: &AdminClient,
+    object: &KeyAtRisk,
+    paths: &[String],
+) -> Result<RefillProgress> {
     let upload_id = object.upload_id.clone().context("the list has no upload_id")?;
-    let call = RefillObject { key: ObjectKey::new(&object.bucket, &object.key), upload_id };
+    let key = ObjectKey::new(&object.bucket, &object.key);
+    let call = RefillObject { key, upload_id, paths: paths.to_vec() };
     let mut previous_bytes = u64::MAX;
     loop {
         let progress = client.call_cluster(&call).await?;

@@ -29,7 +29,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use barrow_admin::ConfirmClock;
 use barrow_admin::calls::{InspectKey, ListUploads, VerifyObject};
-use barrow_types::{ObjectKey, SetId, Timestamp};
+use barrow_types::{ObjectKey, Timestamp};
 use clap::{Args, Subcommand};
 
 pub use self::client::AdminClient;
@@ -125,16 +125,8 @@ pub enum AdminCommand {
     ResetSet(retirement::ResetArguments),
     /// Restore the lost objects of a reset set from any 8 old disks, and list or export their other versions. Exits 2 if some cannot be copied
     Salvage(salvage::SalvageArguments),
-    /// Delete what the disks of a set keep from before its reset
-    EraseRetired {
-        /// The set's number, as `status` shows it
-        set: u32,
-        /// Confirm that `salvage` no longer needs this data
-        #[arg(long, required = true)]
-        accept_data_loss: bool,
-        #[command(flatten)]
-        config: ConfigArgument,
-    },
+    /// Delete what the cluster's disks keep of a set from before its reset
+    EraseRetired(retirement::EraseArguments),
 }
 
 #[derive(Args)]
@@ -205,9 +197,7 @@ pub async fn run_command(command: AdminCommand) -> Result<ExitCode> {
         }
         AdminCommand::ResetSet(arguments) => retirement::reset_sets(arguments).await?,
         AdminCommand::Salvage(arguments) => return salvage::run_salvage(arguments).await,
-        AdminCommand::EraseRetired { set, config, .. } => {
-            retirement::erase_retired_data(&config.create_admin_client()?, SetId(set)).await?
-        }
+        AdminCommand::EraseRetired(arguments) => retirement::erase_retired_data(arguments).await?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -8,7 +8,6 @@ use barrow_maintenance::ResetRequest;
 use barrow_types::SetId;
 use clap::Args;
 
-use super::AdminClient;
 use super::output::{escape_name, summarize_first_lines};
 use super::salvage::{convert_paths, list_unsalvaged_versions};
 use crate::ConfigArgument;
@@ -28,6 +27,20 @@ pub struct ResetArguments {
     #[arg(long)]
     omit_keys: bool,
     /// Confirm that the set's objects are lost until `salvage` restores or exports them from 8 old disks
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+#[derive(Args)]
+pub struct EraseArguments {
+    /// The set's number, as `status` shows it
+    set: u32,
+    /// Erase the data even if `salvage` or `refill-lost` needs it for lost objects
+    #[arg(long)]
+    abandon_lost_objects: bool,
+    /// Confirm that no further old disk will turn up, and that no export needs this data
     #[arg(long, required = true)]
     accept_data_loss: bool,
     #[command(flatten)]
@@ -95,7 +108,8 @@ pub async fn reset_sets(arguments: ResetArguments) -> Result<()> {
     Ok(())
 }
 
-pub async fn erase_retired_data(client: &AdminClient, set: SetId) -> Result<()> {
+pub async fn erase_retired_data(arguments: EraseArguments) -> Result<()> {
+    let (client, set) = (&arguments.config.create_admin_client()?, SetId(arguments.set));
     // Damaged old data must be erasable too.
     match list_unsalvaged_versions(client, set).await {
         Ok(names) => {
@@ -103,7 +117,8 @@ pub async fn erase_retired_data(client: &AdminClient, set: SetId) -> Result<()> 
         }
         Err(error) => eprintln!("warning: the old versions cannot be listed: {error:#}"),
     }
-    client.call_cluster(&EraseRetired { set }).await?;
+    let abandons_lost_objects = arguments.abandon_lost_objects;
+    client.call_cluster(&EraseRetired { set, abandons_lost_objects }).await?;
     println!("The disks of set {} have no data from before its reset.", set.0);
     Ok(())
 }

@@ -181,13 +181,16 @@ async fn old_disk_at_its_position_is_refused_until_it_is_erased() -> Result<()> 
         "{status}"
     );
 
+    let erasure = ["admin", "erase-retired", "0", "--accept-data-loss"];
+    let refusal = cluster.run_command(&erasure).await.unwrap_err().to_string();
+    assert!(refusal.contains("`barrow admin salvage` can restore it"), "{refusal}");
     check_salvage(cluster, &[], "--yes", (0, "Versions restored: 1.")).await?;
     let select_uploads = |mut files: Vec<(PathBuf, _)>| {
         files.retain(|(path, _)| path.extension().is_some_and(|it| it == "shard"));
         files
     };
     assert!(select_uploads(read_files(position)) == select_uploads(old_files));
-    cluster.run_command(&["admin", "erase-retired", "0", "--accept-data-loss"]).await?;
+    cluster.run_command(&erasure).await?;
     cluster.wait_until_healthy().await?;
     verify_master(client, 0).await?;
     verify_master(client, 1).await

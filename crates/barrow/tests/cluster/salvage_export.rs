@@ -190,6 +190,30 @@ async fn export_from_complete_records_corrects_one_from_outdated_disks() -> Resu
 }
 
 #[tokio::test]
+async fn export_that_continues_the_upload_of_another_sets_its_own_legal_hold() -> Result<()> {
+    let (lost_cluster, client) = &start_cluster().await?;
+    client.set_versioning(BUCKET, "Enabled").await?;
+    client.enable_object_lock(BUCKET).await?;
+    client.put_object(BUCKET, "frame", "content").await?;
+    let upload = client.create_upload(BUCKET, "master").await?;
+    let part = client.upload_part(&upload, 1, Content::new(1, 100 * KIB)).await?;
+    client.complete_upload(&upload, &[part]).await?;
+    client.set_legal_hold(BUCKET, "master", &list_versions(client).await?[1], true).await?;
+    let old_disks = &take_disks(lost_cluster).await?;
+
+    let (cluster, client) = &start_cluster().await?;
+    let expected = (0, "Versions exported: 1.");
+    check_salvage(cluster, old_disks, "--export --yes --prefix masters/frame", expected).await?;
+    // An interrupted export from records without the hold leaves such an upload.
+    let copy_key = &format!("objects/{}", upload.id);
+    client.create_upload(EXPORT_BUCKET, copy_key).await?;
+    check_salvage(cluster, old_disks, "--export --yes", expected).await?;
+    let copy = client.send(&Request::for_object(Method::HEAD, EXPORT_BUCKET, copy_key)).await?;
+    assert_eq!(copy.get_header("x-amz-object-lock-legal-hold"), Some("ON"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn export_repeats_a_copy_that_a_later_loss_has_taken() -> Result<()> {
     let (lost_cluster, client) = &start_cluster().await?;
     let content = Content::new(1, 300 * KIB);

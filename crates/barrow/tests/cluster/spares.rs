@@ -3,6 +3,7 @@
 mod drains;
 mod new_sets;
 mod nodes;
+mod old_data;
 
 use std::time::Duration;
 

@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use self::state::{UploadState, VisibleState};
 use crate::clocks::{install_clock_files, set_clock_offset};
-use crate::{BUCKET, configure_cluster};
+use crate::full_reset::wait_for_reset_output;
+use crate::{BUCKET, configure_cluster, wait_for_answer};
 
 /// Two stripes, the second of them short.
 const FIRST_PART_SIZE: usize = 600_000;
@@ -153,6 +154,26 @@ async fn archived_single_set_opens_with_all_its_state() -> Result<()> {
     let cluster = start_archived_cluster(configure_cluster(), &archive).await?;
     verify_archived_state(&cluster.create_client()).await?;
     cluster.run_command(&["admin", "verify", &format!("{BUCKET}/{KEY}")]).await.map(drop)
+}
+
+/// Release 0.1.0 stored each bucket only on one set.
+#[tokio::test]
+async fn buckets_of_release_0_1_0_outlast_the_loss_of_a_set_once_status_is_healthy() -> Result<()> {
+    let archive = &get_archive_directory().join("two-sets/0.1.0.tar.gz");
+    let builder = configure_cluster().with_disks_per_node(2);
+    let cluster = &start_archived_cluster(builder, archive).await?;
+    cluster.kill_nodes(0..12).await?;
+    let map = barrow_config::Config::load_file(&cluster.config_path)?.map;
+    let home = map.get_set(barrow_types::RegisterId::for_bucket(BUCKET));
+    for &disk in map.get_members(home) {
+        cluster.find_disk(&map.get_disk_name(disk))?.wipe_files()?;
+    }
+    cluster.start_nodes(0..12).await?;
+    let sets = format!("{} --omit-keys", home.0);
+    wait_for_reset_output(cluster, &sets, (0, "serves again")).await?;
+    let client = cluster.create_client();
+    wait_for_answer(async || client.list_objects(BUCKET, "").await).await??;
+    Ok(())
 }
 
 #[tokio::test]

@@ -146,7 +146,7 @@ impl Administration {
         false
     }
 
-    pub(super) async fn get_node_status(&self, node: NodeId) -> NodeStatus {
+    pub(crate) async fn get_node_status(&self, node: NodeId) -> NodeStatus {
         self.complete_node_status(node, self.fetch_node_status(node).await)
     }
 

@@ -4,11 +4,12 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use barrow_disk::{DiskState, Label, SpareMarker, VolumeContents};
-use barrow_protocol::records::{MoveRecord, PlannedMove};
+use barrow_disk::{DiskResult, DiskState, Label, SpareMarker, VolumeContents};
+use barrow_protocol::records::{MoveRecord, PlannedMove, RETIREMENTS_REGISTER};
 use barrow_protocol::reports::{SpareState, SpareStatus};
 use barrow_replica::{ClosedDisk, DiskSlot, ShardCopier, SourceReads};
-use barrow_types::{Move, mark_rare_branch};
+use barrow_types::version::Feature;
+use barrow_types::{Move, Retirements, Role, SetId, mark_rare_branch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copy::DrainCopy;
@@ -76,44 +77,72 @@ impl Spare<'_> {
                 contents,
                 io.read_spare_marker().await?,
                 io.measure_space().await?,
+                self.slot.detect_retired_data().await?,
             ))
         };
-        let (contents, marker, space) = self.watch_for_stall(inspection).await?;
+        let (contents, marker, space, has_retired_data) = self.watch_for_stall(inspection).await?;
         self.slot.update_spare_status(|status| status.total_bytes = space.total_bytes);
         if let VolumeContents::Labelled(label) = contents {
-            return self.release_when_unneeded(label).await;
+            return self.release_when_unneeded(label, has_retired_data).await;
         }
         let Some(record) = self.administration.cluster.get_known_move_record().or_else(|| {
             // A copy is neither continued nor erased before the mover has told whether it is needed.
-            (!matches!(marker, Some(SpareMarker::Copy(..)))).then(Default::default)
+            (!matches!(marker, Some(SpareMarker::Copy { .. }))).then(Default::default)
         }) else {
             return Ok(());
         };
         let drain = record.find_reservation(self.slot.id).copied();
-        let expected = drain.map(|drain| SpareMarker::Copy(drain.role.set, drain.role.member));
         match (marker, drain) {
-            (Some(_), Some(drain)) if marker == expected => self.receive_copy(drain).await,
-            (Some(SpareMarker::Copy(..)), _) if !self.is_record_current(&record).await => Ok(()),
+            (Some(SpareMarker::Copy { .. }), _) if self.has_retired_copy().await? => {
+                Err(refuse_retired_data())
+            }
+            (Some(marker), Some(drain)) if marker.is_copy_for(drain.role) => {
+                self.receive_copy(drain).await
+            }
+            (Some(SpareMarker::Copy { set, .. }), _)
+                if !self.is_copy_unneeded(set, &record).await? =>
+            {
+                Ok(())
+            }
             (Some(_), _) => {
                 self.publish_state(SpareState::Erasing, None);
                 Ok(io.erase_marked_files().await?)
             }
+            // The old data would take the space of the member's shards.
+            (None, _) if has_retired_data => Err(refuse_retired_data()),
             (None, _) => {
                 self.check_empty_disk().await?;
-                let Some((drain, marker)) = drain.zip(expected) else { return Ok(()) };
-                io.write_spare_marker(marker).await?;
+                let Some(drain) = drain else { return Ok(()) };
+                io.write_spare_marker(self.create_marker(drain.role)).await?;
                 self.receive_copy(drain).await
             }
         }
     }
 
-    /// A delayed survey may have brought an earlier record, for which no copy must be erased.
-    async fn is_record_current(&self, record: &MoveRecord) -> bool {
-        let current = self.administration.read_move_record().await;
-        current.is_ok_and(|current| {
+    fn create_marker(&self, Role { set, member, .. }: Role) -> SpareMarker {
+        let cluster = &self.administration.cluster;
+        let has_generation = cluster.versions.has_feature(Feature::COPY_GENERATIONS);
+        let generation = has_generation.then(|| cluster.get_retirements().get_generation(set));
+        SpareMarker::Copy { set, member, generation }
+    }
+
+    async fn has_retired_copy(&self) -> DiskResult<bool> {
+        Ok(self.watch_for_stall(self.slot.find_retired_copy()).await?.is_some())
+    }
+
+    /// Returns whether the copy of a member of `set`, which `record` does not reserve, may be erased.
+    /// A delayed survey may have brought an earlier record. And a set that cannot be read may be lost,
+    /// in which case the copy may have the eighth shard of its objects.
+    async fn is_copy_unneeded(&self, set: SetId, record: &MoveRecord) -> DiskResult<bool> {
+        let Some(set) = self.administration.cluster.find_set(set) else { return Ok(false) };
+        let is_current = |current: MoveRecord| {
             current.find_reservation(self.slot.id) == record.find_reservation(self.slot.id)
-                && self.slot.get_role().is_none()
-        })
+        };
+        Ok(self.administration.read_move_record().await.is_ok_and(is_current)
+            && set.read_register::<Retirements>(RETIREMENTS_REGISTER).await.is_ok()
+            // These reads may have told this node of a reset.
+            && !self.has_retired_copy().await?
+            && self.slot.get_role().is_none())
     }
 
     async fn check_empty_disk(&mut self) -> Result<(), ClosedDisk> {
@@ -162,8 +191,13 @@ impl Spare<'_> {
         Ok(result?)
     }
 
-    /// Keeps the files of a member that has left this disk, at least until its new disk has everything.
-    async fn release_when_unneeded(&mut self, label: Label) -> Result<(), ClosedDisk> {
+    /// Keeps the files of a member that has left this disk, at least until its new disk has everything,
+    /// and for as long as the disk `has_retired_data`.
+    async fn release_when_unneeded(
+        &mut self,
+        label: Label,
+        has_retired_data: bool,
+    ) -> Result<(), ClosedDisk> {
         let cluster = &self.administration.cluster;
         let (set_id, member) = self.slot.read_position(&label)?;
         let departure = cluster.get_membership().find_disk_move(self.slot.id).copied();
@@ -186,7 +220,7 @@ impl Spare<'_> {
                 .await?);
         }
         self.publish_state(SpareState::Vacated, None);
-        if !departure.cause.is_source_reusable() {
+        if has_retired_data || !departure.cause.is_source_reusable() {
             return Ok(());
         }
         if self.administration.is_member_complete(&set, member).await {
@@ -201,4 +235,8 @@ impl Spare<'_> {
         }
         Ok(())
     }
+}
+
+fn refuse_retired_data() -> ClosedDisk {
+    ClosedDisk::new(DiskState::Foreign, "it has data from before the reset of a set")
 }

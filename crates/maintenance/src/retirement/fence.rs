@@ -10,9 +10,7 @@ use std::time::Duration;
 use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::{
-    EraseRetiredData, LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk,
-};
+use barrow_protocol::messages::{LockDiskForReset, ResetAttempt, ResetPlan, RetireDisk};
 use barrow_set_client::{CallError, Retry, SetClient};
 use barrow_types::{
     DiskId, MemberSet, Retirements, SetGeneration, SetId, Timestamp, mark_rare_branch,
@@ -126,18 +124,6 @@ impl Administration {
     ) -> Result<(), RetirementError> {
         let exchanges = set.get_disks().map(|disk| self.cluster.exchange_retirements(disk.node));
         collect_replies(set, join_all(exchanges).await).map(drop)
-    }
-
-    /// Deletes what the disks of the set `id` keep from before its resets.
-    pub async fn erase_retired_data(&self, id: SetId) -> Result<(), RetirementError> {
-        let set =
-            self.cluster.fetch_set(id).await?.ok_or(RetirementError::UnknownSet { set: id.0 })?;
-        self.call_all_disks(&set, EraseRetiredData).await?;
-        if self.cluster.get_retirements().is_overlooked(id) {
-            self.gateway.erase_contested_keys(&set).await?;
-        }
-        tracing::warn!(set = id.0, "erased the data from before the reset of a set");
-        Ok(())
     }
 
     /// Returns the replies by member, or an error that names every disk that failed.

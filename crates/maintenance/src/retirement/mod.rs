@@ -9,10 +9,12 @@
 //! | 4 | `reset` | It becomes active, and serves. Its imported objects are lost |
 //! | 5 | `salvage`, `refill`, `files` | On request, old disks or copies at a remote give those objects their shards back |
 //! | 6 | `export` | On request, every other version is copied to a separate bucket |
+//! | 7 | `erasure` | On request, the old data is deleted, unless step 5 still needs it |
 //!
 //! Step 2 ends the old generation for good. Only step 3 writes old records, so no salvage changes
-//! the history of a key. All steps only read the old disks, through `old_set`.
+//! the history of a key. Steps 1 to 6 only read the old disks, through `old_set`.
 
+mod erasure;
 pub(crate) mod export;
 mod fence;
 mod files;
@@ -113,6 +115,18 @@ pub enum RetirementError {
     OwnersUnknown { set: u32, source: StoreError },
     #[error("the reset has not finished; repeat the command: {0}")]
     Unfinished(StoreError),
+    #[error("nothing was erased, because the reset of set {set} has not finished")]
+    ResetPending { set: u32 },
+    #[error(
+        "nothing was erased, because {name:?} needs the old data of set {set}: {reason}. Restore or \
+         delete the lost objects first, or give them up with --abandon-lost-objects"
+    )]
+    OldDataNeeded { set: u32, name: String, reason: String },
+    #[error(
+        "some disks may still have old data of set {set}; repeat the command once these work: {}",
+        failures.join("; ")
+    )]
+    ErasureUnfinished { set: u32, failures: Vec<String> },
     #[error("no node has an old disk in {path:?}{}", list_causes(failures))]
     NoOldDisk { path: String, failures: Vec<String> },
     #[error("the cluster has no position for {0:?}")]

@@ -30,7 +30,7 @@ pub(super) async fn check_space_for_keys(
 ) -> Result<(), RetirementError> {
     let required_bytes = estimate_record_bytes(predecessor).await?;
     let is_too_full = |report: &DiskReport| {
-        let mut report = report.clone();
+        let mut report = *report;
         report.space.available_bytes = report.space.available_bytes.saturating_sub(required_bytes);
         report.is_reserve_half_used()
     };

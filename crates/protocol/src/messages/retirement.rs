@@ -97,11 +97,15 @@ impl NodeCall for RetireDisk {
     type Reply = DiskResult<()>;
 }
 
+/// Deletes what `disk` keeps from before the resets of `set`, of which it need not be a member.
 #[derive(Serialize, Deserialize)]
-pub struct EraseRetiredData(pub DiskId);
+pub struct EraseRetiredData {
+    pub disk: DiskId,
+    pub set: SetId,
+}
 
 impl NodeCall for EraseRetiredData {
-    const METHOD: &str = "retirement.erase";
+    const METHOD: &str = "retirement.erase_set";
     /// A full hard disk has millions of files.
     const TIMEOUT: Duration = Duration::from_hours(12);
     type Reply = DiskResult<()>;

@@ -190,6 +190,9 @@ pub struct DiskStatus {
     /// Whether the disk keeps files from before a reset of its set.
     #[serde(default)]
     pub has_retired_data: bool,
+    /// All sets of which the disk keeps such files. It may have been a member of another set.
+    #[serde(default)]
+    pub retired_sets: Vec<u32>,
     pub total_bytes: u64,
     pub available_bytes: u64,
     pub backlog_bytes: u64,
@@ -227,6 +230,7 @@ impl DiskStatus {
             has_unwatched_small_objects: false,
             is_retired: false,
             has_retired_data: false,
+            retired_sets: Vec::new(),
             total_bytes: 0,
             available_bytes: 0,
             backlog_bytes: 0,

@@ -16,6 +16,8 @@ pub struct SpareStatus {
     pub total_bytes: u64,
     /// Present in the state `receiving`.
     pub copy: Option<CopyProgress>,
+    /// The sets of which it keeps data from before their resets. It takes no member meanwhile.
+    pub retired_sets: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

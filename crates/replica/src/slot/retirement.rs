@@ -3,7 +3,9 @@
 //! A reset locks all 12 disks of its set before it reads their state, and changes a disk only while
 //! it has the lock. Any other reset may take a lock away, and a restart releases it.
 
-use barrow_disk::{DiskError, DiskResult, ReadOnlyDisk, VolumeContents};
+use std::collections::BTreeSet;
+
+use barrow_disk::{DiskError, DiskResult, ReadOnlyDisk, SpareMarker, VolumeContents};
 use barrow_protocol::messages::{ResetAttempt, ResetDiskState, RetireDisk};
 use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
 use barrow_types::{Retirements, Role, SetGeneration, SetId};
@@ -97,30 +99,86 @@ impl<O: OpenMember> DiskSlot<O> {
         Ok(stored.map_or(SetGeneration::INVALID, |it| it.get_generation(set)))
     }
 
-    /// Deletes all files of retired generations. A disk that was refused as retired becomes blank.
-    pub async fn erase_retired_data(&self) -> DiskResult<()> {
-        self.cancel_on_abandonment(self.erase_retired_directories()).await
+    /// Examines of which sets the disk keeps files from before their resets, and returns whether it
+    /// has any.
+    pub async fn detect_retired_data(&self) -> DiskResult<bool> {
+        let directories = self.list_retired_directories().await?;
+        let mut sets = BTreeSet::from_iter(directories.into_iter().map(|(set, _)| set));
+        sets.extend(self.find_retired_copy().await?);
+        let has_retired_data = !sets.is_empty();
+        *self.retired_sets.lock() = sets;
+        Ok(has_retired_data)
     }
 
-    async fn erase_retired_directories(&self) -> DiskResult<()> {
+    /// Returns each subdirectory of `retired/` with the set that its label names. One without a
+    /// readable label is from the set of the disk's current or last member.
+    async fn list_retired_directories(&self) -> DiskResult<Vec<(SetId, String)>> {
+        let (io, mut directories) = (self.get_io(), Vec::new());
+        for directory in io.list_retired_directories().await? {
+            let label = io.read_label(&directory).await.ok().flatten();
+            let position = label.and_then(|label| self.read_position(&label).ok());
+            let set = position.map(|(set, _)| set).or(self.get_role().map(|role| role.set));
+            let set =
+                set.or(self.cluster.get_membership().find_disk_move(self.id).map(|it| it.set));
+            directories.extend(set.map(|set| (set, directory)));
+        }
+        Ok(directories)
+    }
+
+    /// Returns the set of the shards that this spare has copied for a drain, if that set has been reset
+    /// since. The source of the drain may be among the disks that it has lost.
+    pub async fn find_retired_copy(&self) -> DiskResult<Option<SetId>> {
+        if self.get_role().is_some() {
+            return Ok(None);
+        }
+        let Some(marker @ SpareMarker::Copy { set, generation, .. }) =
+            self.get_io().read_spare_marker().await?
+        else {
+            return Ok(None);
+        };
+        let retirements = self.cluster.get_retirements();
+        let record = self.cluster.get_known_move_record().unwrap_or_default();
+        let is_retired = match generation {
+            Some(generation) => generation < retirements.get_generation(set),
+            None => {
+                let drain = record.find_reservation(self.id);
+                retirements.has_been_reset(set)
+                    && !drain.is_some_and(|it| marker.is_copy_for(it.role))
+            }
+        };
+        Ok(is_retired.then_some(set))
+    }
+
+    /// Deletes all files of the retired generations of `set`. A member of it that was refused as
+    /// retired becomes blank.
+    pub async fn erase_retired_data(&self, set: SetId) -> DiskResult<()> {
+        self.cancel_on_abandonment(self.erase_retired_directories(set)).await
+    }
+
+    async fn erase_retired_directories(&self, set: SetId) -> DiskResult<()> {
         let directories = {
             let _transition = self.transition.lock().await;
-            let role = self.require_role()?;
-            if self.cluster.get_retirements().is_pending(role.set) {
+            if self.cluster.get_retirements().is_pending(set) {
                 return Err(DiskError::InvalidArgument("the set's reset has not finished".into()));
             }
-            if self.get_contents().is_err_and(|closed| closed.is_retired) {
+            if let Some(role) = self.get_role().filter(|role| role.set == set)
+                && self.get_contents().is_err_and(|closed| closed.is_retired)
+            {
                 let label = self.choose_label(self.get_io().inspect_volume().await?, role)?;
                 if label.generation < self.find_set(role)?.generation {
                     self.get_io().retire_contents(label).await?;
                 }
             }
-            self.get_io().list_retired_directories().await?
+            if self.find_retired_copy().await? == Some(set) {
+                // The spare's worker then deletes the files.
+                self.get_io().write_spare_marker(SpareMarker::Erasure).await?;
+            }
+            self.list_retired_directories().await?
         };
-        for directory in directories {
+        for (_, directory) in directories.into_iter().filter(|&(owner, _)| owner == set) {
             self.get_io().erase_retired_directory(directory).await?;
         }
         let _transition = self.transition.lock().await;
-        self.detect_retired_data().await
+        self.detect_retired_data().await.map(drop)
     }
 }

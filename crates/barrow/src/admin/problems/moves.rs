@@ -113,6 +113,13 @@ fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Pr
                 format!("its member has moved to {}, which is being filled", departure.target);
             (Notice, "vacated", cause, "Keep the disk until then. Its shards may still be needed.")
         }
+        (SpareState::Vacated | SpareState::Foreign, _) if !spare.retired_sets.is_empty() => {
+            let sets = Vec::from_iter(spare.retired_sets.iter().map(u32::to_string)).join(", ");
+            let cause = format!("it has data from before the reset of set {sets}");
+            let next_step = "Keep the disk for `barrow admin salvage`, until `barrow admin \
+                             erase-retired` has erased that data.";
+            (Notice, "old data", cause, next_step)
+        }
         (SpareState::Vacated, Some(departure)) => {
             let cause = format!("{} has taken over its member", departure.target);
             match departure.cause {

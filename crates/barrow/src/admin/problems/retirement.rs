@@ -27,8 +27,12 @@ pub fn find_retired_disk(disk: &DiskStatus) -> Option<Problem> {
 
 pub fn list_retired_data(cluster: &ClusterStatus) -> impl Iterator<Item = Problem> {
     cluster.sets.iter().filter(|set| !set.is_reset_pending).filter_map(|set| {
+        let members = list_disks(cluster).filter(|disk| {
+            disk.retired_sets.contains(&set.set) || (disk.set == set.set && disk.has_retired_data)
+        });
+        let spares = cluster.nodes.iter().flat_map(|node| &node.spares);
         let count =
-            list_disks(cluster).filter(|disk| disk.set == set.set && disk.has_retired_data).count();
+            members.count() + spares.filter(|spare| spare.retired_sets.contains(&set.set)).count();
         let cause = format!("disks that keep data from before its reset: {count}");
         let next_step = "Run `barrow admin salvage` with the old disks. Afterwards \
                          `barrow admin erase-retired` frees the space.";

@@ -3,12 +3,12 @@
 use super::*;
 
 /// The spares take over from no disk by themselves.
-fn configure_drains() -> ClusterBuilder {
+pub(super) fn configure_drains() -> ClusterBuilder {
     configure_spares().with_setting("repair.spare_delay", "30m")
 }
 
 /// Starts a drain of `node5/disk0` that cannot finish, and returns once its target has a shard.
-async fn start_slow_drain(cluster: &Cluster) -> Result<()> {
+pub(super) async fn start_slow_drain(cluster: &Cluster) -> Result<()> {
     cluster.set_fault("node5/spare0", "--bandwidth 64KB").await?;
     cluster.run_command(&["admin", "drain", "node5/disk0"]).await?;
     let spare = &cluster.nodes[5].spares[0];
