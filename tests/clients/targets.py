@@ -6,7 +6,7 @@ import re
 import socket
 import subprocess
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from socketserver import BaseRequestHandler, BaseServer, ThreadingTCPServer
@@ -87,6 +87,10 @@ class Link(ThreadingTCPServer):
         """The link breaks the connection of the next request that starts with each pattern, and keeps
         that request. If the value is true, the target gets its head, and only the body is kept."""
         self.delayed_requests: list[tuple[socket.socket, bytes]] = []
+        self.refusal_count = 0
+        """The link itself answers this many further requests with 404, like a proxy without a route."""
+        self.callbacks: dict[bytes, Callable[[], object]] = {}
+        """Each is called once, before the link forwards a request that starts with its key."""
 
     def connect_to_target(self) -> socket.socket:
         return socket.create_connection(("127.0.0.1", self.target_port))
@@ -108,8 +112,14 @@ class LinkConnection(BaseRequestHandler):
         with link.connect_to_target() as target, suppress(OSError):
             threading.Thread(target=self.forward_responses, args=[target], daemon=True).start()
             while (data := self.request.recv(BUFFER_SIZE)) and link.sent_bytes < link.byte_limit:
+                if link.refusal_count > 0:
+                    link.refusal_count -= 1
+                    self.request.sendall(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n")
+                    continue
                 if self.delay_request(data):
                     break
+                for pattern in [it for it in list(link.callbacks) if data.startswith(it)]:
+                    link.callbacks.pop(pattern)()
                 link.sent_bytes += len(data)
                 link.head_request_count += data.startswith(b"HEAD /")
                 target.sendall(data)

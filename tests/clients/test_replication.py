@@ -6,8 +6,7 @@ import random
 import shutil
 import uuid
 import zlib
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -22,9 +21,10 @@ from cluster import Cluster, run_cluster, wait_until
 from targets import Link, Receiver, run_minio, serve_in_thread
 
 PART_SIZE = 5 << 20
-BUCKET_COUNT = 24
+BUCKET_COUNT = 32
 RIGHTS = "read,list,write,overwrite,delete,lock"
-SOURCE_HEADERS = {"barrow-source-version", "barrow-source-date"}
+SOURCE_HEADERS = {"barrow-source-version", "barrow-source-date", "barrow-source-order"}
+EXISTING = {"ExistingObjectReplication": {"Status": "Enabled"}}
 HEAD_FIELDS = [
     *("ETag", "ContentLength", "ContentType", "ContentDisposition", "CacheControl"),
     *("ObjectLockMode", "ObjectLockRetainUntilDate"),
@@ -154,6 +154,12 @@ def read_versions(s3, bucket):
     return descriptions
 
 
+def read_current(s3, **target):
+    """Returns `None` if the key has no current object."""
+    with suppress(s3.exceptions.NoSuchKey):
+        return s3.get_object(**target)["Body"].read()
+
+
 def get_status(s3, bucket, key, **options):
     return s3.head_object(Bucket=bucket, Key=key, **options).get("ReplicationStatus")
 
@@ -271,6 +277,108 @@ def test_restored_version_becomes_current_at_the_remote(sites):
     assert len(read_versions(sites.target, bucket)) == 4
 
 
+def test_only_a_release_ends_a_hold_and_only_a_change_of_tags_replaces_them(sites):
+    bucket, s3 = sites.create_buckets(ObjectLockEnabledForBucket=True), sites.source
+    put_rules(s3, bucket, create_rule(bucket))
+    held, tagged = ({"Bucket": bucket, "Key": key} for key in ["held", "tagged"])
+    tagging = {"Tagging": {"TagSet": [{"Key": "qc", "Value": "passed"}]}}
+    for target in [held, tagged]:
+        s3.put_object(**target, Body=b"master", ObjectLockLegalHoldStatus="OFF")
+    sites.wait_until_copied()
+    sites.target.put_object_legal_hold(**held, LegalHold={"Status": "ON"})
+    sites.target.put_object_tagging(**tagged, **tagging)
+    s3.put_object_tagging(**held, **tagging)
+    s3.put_object_legal_hold(**tagged, LegalHold={"Status": "ON"})
+    sites.wait_until_copied()
+    copies = [(it["is_held"], it["tags"]) for it in read_versions(sites.target, bucket)]
+    assert copies == [(True, {"qc": "passed"})] * 2
+
+    # A repair restores the hold that a client of the remote has released, and releases none.
+    sites.target.put_object_legal_hold(**tagged, LegalHold={"Status": "OFF"})
+    report = json.loads(sites.first.run_admin("compare", bucket, "--json", "--requeue").stdout)
+    findings = [(it["key"], it["difference"]) for it in report["differences"] + report["notes"]]
+    assert findings == [("tagged", "legal hold"), ("held", "further hold")]
+    sites.wait_until_copied()
+    assert [it["is_held"] for it in read_versions(sites.target, bucket)] == [True, True]
+    s3.put_object_legal_hold(**tagged, LegalHold={"Status": "OFF"})
+    sites.wait_until_copied()
+    assert [it["is_held"] for it in read_versions(sites.target, bucket)] == [True, False]
+
+
+def test_restore_hides_no_newer_object_of_the_remote(sites):
+    bucket, s3 = sites.create_buckets(), sites.source
+    put_rules(s3, bucket, create_rule(bucket))
+    for key, make_mistake in [("upload", s3.put_object), ("marker", s3.delete_object)]:
+        target = {"Bucket": bucket, "Key": key}
+        s3.put_object(**target, Body=b"restored")
+        version_id = make_mistake(**target)["VersionId"]
+        sites.wait_until_copied()
+        sites.target.put_object(**target, Body=b"newer")
+        s3.delete_object(**target, VersionId=version_id)
+        sites.wait_until_copied()
+        assert read_current(sites.target, **target) == b"newer"
+
+
+def test_newest_copy_is_current_below_versions_that_are_not_replicated(sites):
+    bucket, s3, tag = sites.create_buckets(), sites.source, {"Key": "final", "Value": "yes"}
+    put_rules(s3, bucket, create_rule(bucket, Filter={"Tag": tag}))
+    late, restored = ({"Bucket": bucket, "Key": key} for key in ["late", "restored"])
+    draft_id = s3.put_object(**late, Body=b"draft")["VersionId"]
+    for target in [late, restored]:
+        s3.put_object(**target, Body=b"right", Tagging="final=yes")
+    s3.delete_object(**late)
+    wrong_ids = [s3.put_object(**restored, Tagging=it)["VersionId"] for it in ["final=yes", "a=b"]]
+    sites.wait_until_copied()
+    s3.put_object_tagging(**late, VersionId=draft_id, Tagging={"TagSet": [tag]})
+    for version_id in wrong_ids:
+        s3.delete_object(**restored, VersionId=version_id)
+    sites.wait_until_copied()
+    assert [read_current(sites.target, **target) for target in [late, restored]] == [b"right"] * 2
+    assert sites.first.run_admin("compare", bucket).returncode == 0
+
+
+def test_rule_that_returns_sends_what_the_remote_has_missed_or_lost(sites):
+    bucket, s3 = sites.create_buckets(), sites.source
+    put_rules(s3, bucket, create_rule(bucket, **EXISTING))
+    lost, restored = ({"Bucket": bucket, "Key": key} for key in ["lost", "restored"])
+    for target in [lost, restored]:
+        s3.put_object(**target, Body=b"right")
+    wrong_id = s3.put_object(**restored, Body=b"wrong")["VersionId"]
+    sites.wait_until_copied()
+    s3.delete_bucket_replication(Bucket=bucket)
+    sites.target.delete_object(**lost, VersionId=sites.target.head_object(**lost)["VersionId"])
+    s3.delete_object(**restored, VersionId=wrong_id)
+    sites.wait_until_copied()
+    put_rules(s3, bucket, create_rule(bucket, **EXISTING))
+    wait_until(lambda: all(read_current(sites.target, **it) == b"right" for it in [lost, restored]))
+    sites.wait_until_copied()
+    assert len(read_versions(sites.target, bucket)) == 4
+
+
+def test_deletion_of_the_rules_ends_a_running_backlog(sites):
+    bucket, s3, link = sites.create_buckets(), sites.source, sites.link
+    put_rules(s3, bucket, create_rule(bucket))
+    with sites.break_link():
+        for index in range(20):
+            s3.put_object(Bucket=bucket, Key="key", Body=bytes([index]))
+        link.callbacks[f"PUT /{bucket}/key".encode()] = partial(
+            s3.delete_bucket_replication, Bucket=bucket
+        )
+    sites.wait_until_copied()
+    assert len(read_versions(sites.target, bucket)) == 1
+
+
+def test_404_of_a_proxy_drops_no_delete_marker(sites):
+    bucket, s3 = sites.create_buckets(), sites.source
+    put_rules(s3, bucket, create_rule(bucket, markers="Enabled"))
+    s3.put_object(Bucket=bucket, Key="key", Body=b"withdrawn")
+    sites.wait_until_copied()
+    sites.link.refusal_count = 2
+    s3.delete_object(Bucket=bucket, Key="key")
+    sites.wait_until_copied()
+    assert read_current(sites.target, Bucket=bucket, Key="key") is None
+
+
 def test_header_that_is_not_ascii_is_copied(sites):
     bucket, s3 = sites.create_buckets(), sites.source
     put_rules(s3, bucket, create_rule(bucket))
@@ -350,14 +458,14 @@ def test_existing_versions_are_copied_once_and_oldest_first(sites):
     s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     for index in range(20):
         s3.put_object(Bucket=bucket, Key="several", Body=bytes([index]))
-    rule = create_rule(bucket, ExistingObjectReplication={"Status": "Enabled"})
+    rule = create_rule(bucket, **EXISTING)
     put_rules(s3, bucket, rule)
     s3.put_object(Bucket=bucket, Key="several", Body=b"new")
     wait_until(lambda: get_status(s3, bucket, "null") == "COMPLETED")
     sites.wait_until_copied()
     assert read_versions(sites.target, bucket) == read_versions(s3, bucket)
 
-    # A change without a rule makes the source forget that copy, so the next scan must find it.
+    # A change without a rule is dropped, so the next scan must send it.
     s3.delete_bucket_replication(Bucket=bucket)
     oldest = {"Bucket": bucket, "Key": "several", "VersionId": "null"}
     s3.put_object_tagging(**oldest, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
@@ -545,14 +653,3 @@ def test_two_clusters_replicate_to_each_other_without_an_echo(tmp_path):
             assert [it["tags"]["index"] for it in versions] == ["3", "2", "1", "0"]
             assert versions[0]["is_latest"] and read_versions(clients[1], "masters") == versions
             assert [get_status(s3, "masters", "key") for s3 in clients] == ["REPLICA", "COMPLETED"]
-
-            # Each site writes one key before the other's version arrives.
-            with ThreadPoolExecutor() as executor:
-                for index in range(20):
-                    target = {"Bucket": "masters", "Key": f"conflict{index}"}
-                    list(executor.map(lambda s3, target=target: s3.put_object(**target), clients))
-            for site in [first, second, first]:
-                wait_until(lambda site=site: not site.read_status()["delivery_backlogs"])
-            for s3 in clients:
-                listing = s3.list_object_versions(Bucket="masters", Prefix="conflict")
-                assert len(listing["Versions"]) == 40

@@ -94,6 +94,23 @@ def replace_remote(cluster, settings):
     cluster.add_settings(settings)
 
 
+def fail_back(first, second, directory, write_during_copy, key_suffix=""):
+    """Runs the runbook's failback. A key's name cannot be used again, so each gets `key_suffix`."""
+    blocks = read_blocks("runbook.md#failback")
+    preparation, copy, handover, restoration = (
+        re.sub(r"(second-site|first-site-2)\b", rf"\1{key_suffix}", block) for block in blocks
+    )
+    output = run_block(first, directory, preparation)
+    key = parse_created_key(first, f"second-site{key_suffix}", output)
+    replace_remote(second, describe_remote("home", first.endpoint, key, directory, [BUCKET]))
+    run_block(second, directory, copy)
+    write_during_copy()
+    output = run_block(second, directory, handover)
+    key = parse_created_key(second, f"first-site-2{key_suffix}", output)
+    replace_remote(first, describe_remote("dr", second.endpoint, key, directory, [BUCKET]))
+    run_block(first, directory, restoration)
+
+
 @pytest.mark.parametrize("first_site", ["destroyed", "cut off"])
 def test_clients_move_to_the_second_site_and_back(first_site, tmp_path):
     with run_cluster("http") as second, ExitStack() as stack:
@@ -135,14 +152,7 @@ def test_clients_move_to_the_second_site_and_back(first_site, tmp_path):
         upload_masters(target, tmp_path, ["film", "sequel"])
         target.delete_object(Bucket=BUCKET, Key="deleted")
 
-        preparation, copy, handover, restoration = read_blocks("runbook.md#failback")
-        key = parse_created_key(first, "second-site", run_block(first, tmp_path, preparation))
-        second.add_settings(describe_remote("home", first.endpoint, key, tmp_path, [BUCKET]))
-        run_block(second, tmp_path, copy)
-        upload_masters(target, tmp_path, ["trailer"])
-        key = parse_created_key(second, "first-site-2", run_block(second, tmp_path, handover))
-        replace_remote(first, describe_remote("dr", second.endpoint, key, tmp_path, [BUCKET]))
-        run_block(first, tmp_path, restoration)
+        fail_back(first, second, tmp_path, lambda: upload_masters(target, tmp_path, ["trailer"]))
 
         assert json.loads(first.run_admin("export-buckets").stdout) == exported
         upload_masters(source, tmp_path, ["after"])
@@ -156,6 +166,22 @@ def test_clients_move_to_the_second_site_and_back(first_site, tmp_path):
         else:
             # The version that was pending has arrived late, and the current one again above it.
             assert (len(versions), len(copies)) == (9, 10)
+
+        # The second time, the first site has the other fate, and the second restores a replica.
+        source.put_object(Bucket=BUCKET, Key="after", Body=b"wrong")
+        wait_until_equal(first)
+        if first_site == "cut off":
+            stack.close()
+            first = stack.enter_context(run_cluster("http"))
+            source = first.create_client()
+        failover = read_blocks("runbook.md#failover")[0].replace("first-site", "first-site-2")
+        run_block(second, tmp_path, failover)
+        wrong_id = target.head_object(Bucket=BUCKET, Key="after")["VersionId"]
+        target.delete_object(Bucket=BUCKET, Key="after", VersionId=wrong_id)
+        fail_back(first, second, tmp_path, lambda: None, key_suffix="-again")
+        wait_until_equal(first)
+        for s3 in [source, target]:
+            assert [it for it in read_versions(s3, BUCKET) if it["is_latest"]] == latest
 
 
 def test_lost_versions_are_refilled_under_their_own_ids(tmp_path):

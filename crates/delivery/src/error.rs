@@ -13,6 +13,9 @@ pub enum TargetError {
     /// The target works, and has not applied the request. It may accept those of other keys.
     #[error("{0}")]
     Refused(String),
+    /// The remote has not applied a write, because its key has changed since it was read.
+    #[error("{0}")]
+    Outdated(String),
     /// The target has asked for fewer requests.
     #[error("{0}")]
     Throttled(String),
@@ -42,13 +45,18 @@ pub enum DeliveryError {
 impl DeliveryError {
     /// Returns whether the failure is no sign that other keys will fail.
     pub(crate) fn is_refusal(&self) -> bool {
-        matches!(self, Self::Target(TargetError::Refused(_)) | Self::Mismatch(_))
+        matches!(
+            self,
+            Self::Target(TargetError::Refused(_) | TargetError::Outdated(_)) | Self::Mismatch(_)
+        )
     }
 
     /// A remote that refuses or throttles a write has not applied it.
     pub(crate) fn from_write(error: TargetError) -> Self {
         match error {
-            TargetError::Refused(_) | TargetError::Throttled(_) => Self::Target(error),
+            TargetError::Refused(_) | TargetError::Outdated(_) | TargetError::Throttled(_) => {
+                Self::Target(error)
+            }
             _ => Self::Unsettled(error),
         }
     }

@@ -6,9 +6,13 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use barrow_config::matches_bucket_pattern;
-use barrow_protocol::records::{AttributeChange, Destination, Event};
+use barrow_protocol::records::{AttributeChange, Destination, Event, SiteId, Stamps};
 use barrow_set_client::ObjectStream;
-use barrow_types::{Checksum, Md5Digest, ObjectInfo, ObjectKey, ObjectLock, PartInfo, PartNumber};
+use barrow_types::{
+    Checksum, Md5Digest, ObjectInfo, ObjectKey, ObjectLock, PartInfo, PartNumber, Timestamp,
+    VersionId,
+};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::error::{DeliveryError, DeliveryResult, TargetResult};
@@ -31,15 +35,13 @@ pub trait Remote: Send + Sync {
 
     async fn has_object_lock(&self, bucket: &str) -> TargetResult<bool>;
 
-    /// Describes the version `id`, or the current one. Returns `None` unless that is an object.
-    async fn find_object(
-        &self,
-        key: &ObjectKey,
-        id: Option<&str>,
-    ) -> TargetResult<Option<RemoteObject>>;
+    async fn find_current(&self, key: &ObjectKey) -> TargetResult<RemoteKey>;
 
-    /// Returns the id and size of each version of `key` that is an object.
-    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<(String, u64)>>;
+    /// Returns `None` unless the version `id` is an object.
+    async fn find_object(&self, key: &ObjectKey, id: &str) -> TargetResult<Option<RemoteObject>>;
+
+    /// Returns the versions of `key` that are objects, newest first.
+    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<ListedObject>>;
 
     /// `range` is not empty.
     async fn read_range(
@@ -59,21 +61,20 @@ pub trait Remote: Send + Sync {
         deadline: Instant,
     ) -> TargetResult<()>;
 
-    /// Fails unless the key's current object has the entity tag of `replaced`, or is absent for `None`.
     async fn put_object(
         &self,
         key: &ObjectKey,
         object: &ObjectInfo,
-        replaced: Option<&RemoteObject>,
+        write: RemoteWrite<'_>,
         body: ObjectStream,
         deadline: Instant,
     ) -> TargetResult<()>;
 
-    /// Should fail unless the key's current object has the entity tag of `replaced`. MinIO ignores that.
+    /// MinIO ignores the condition of `write`.
     async fn add_delete_marker(
         &self,
         key: &ObjectKey,
-        replaced: &RemoteObject,
+        write: RemoteWrite<'_>,
         deadline: Instant,
     ) -> TargetResult<()>;
 
@@ -100,14 +101,75 @@ pub trait Remote: Send + Sync {
         upload_id: &str,
         object: &ObjectInfo,
         parts: &[PartInfo],
+        write: RemoteWrite<'_>,
     ) -> TargetResult<()>;
 
     /// Succeeds if the upload has ended already.
     async fn abort_upload(&self, key: &ObjectKey, upload_id: &str) -> TargetResult<()>;
 }
 
+/// The condition and the stamps of a write that adds a version.
+#[derive(Clone, Copy)]
+pub struct RemoteWrite<'a> {
+    /// The write fails with [`TargetError::Outdated`](crate::TargetError::Outdated) if the key has another
+    /// current version by then. A plain remote compares only the entity tags of objects.
+    pub observed: &'a RemoteKey,
+    /// A plain remote does not get them.
+    pub stamps: &'a Stamps,
+}
+
+/// What HeadObject without a version id shows of a key at a remote.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RemoteKey {
+    /// `None` for a plain remote, which has no stamps.
+    pub site: Option<RemoteSite>,
+    pub current: Option<RemoteEntry>,
+    /// Of `current`, unless the remote is plain.
+    pub unique_id: Option<VersionId>,
+}
+
+impl RemoteKey {
+    pub fn find_object(&self) -> Option<&RemoteObject> {
+        match &self.current {
+            Some(RemoteEntry::Object(object)) => Some(object),
+            _ => None,
+        }
+    }
+}
+
+/// What a remote with stamps tells about its bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RemoteSite {
+    pub id: SiteId,
+    /// Whether it has any replication rule.
+    pub has_rules: bool,
+    pub has_versioning: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RemoteEntry {
+    Object(RemoteObject),
+    Marker { id: String, stamps: Stamps },
+}
+
+impl RemoteEntry {
+    pub fn get_id(&self) -> &str {
+        match self {
+            Self::Object(RemoteObject { id, .. }) | Self::Marker { id, .. } => id,
+        }
+    }
+}
+
+/// What ListObjectVersions shows of an object.
+pub struct ListedObject {
+    pub id: String,
+    pub size: u64,
+    /// Without quotes.
+    pub etag: String,
+}
+
 /// What HeadObject shows of a version at a remote.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RemoteObject {
     /// `null` if the bucket's versioning was not enabled.
     pub id: String,
@@ -119,6 +181,9 @@ pub struct RemoteObject {
     pub source_id: Option<String>,
     pub has_tags: bool,
     pub lock: ObjectLock,
+    pub modified: Timestamp,
+    /// A plain remote shows at most the order.
+    pub stamps: Stamps,
 }
 
 pub struct WebhookTarget {

@@ -2,7 +2,7 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    CopyReason, CopyResult, Destination, ExistingSelection, KeyRecord, NoncurrentView, WritePolicy,
+    CopyResult, Destination, ExistingSelection, KeyRecord, NoncurrentView, Repair, WritePolicy,
 };
 use barrow_types::{ObjectKey, VersionId};
 
@@ -11,15 +11,17 @@ use crate::state::Gateway;
 use crate::versions::ChangeKind;
 
 impl Gateway {
-    /// Commits [`KeyRecord::record_copy`], and returns the key's record afterwards.
+    /// Commits [`KeyRecord::record_copy`], and returns the key's record afterwards, and whether
+    /// the bucket has a rule for `destination`.
     pub async fn record_copy(
         &self,
         key: &ObjectKey,
         destination: &Destination,
         result: &CopyResult,
-    ) -> Result<KeyRecord, StoreError> {
+    ) -> Result<(KeyRecord, bool), StoreError> {
         let record_copy = |record: &mut KeyRecord, policy: &WritePolicy, view: &NoncurrentView| {
-            record.record_copy(destination, result, policy, view).map(|()| record.clone())
+            record.record_copy(destination, result, policy, view)?;
+            Ok((record.clone(), policy.delivery.has_destination(destination)))
         };
         let id = Some(result.version);
         Ok(self.change_version(key, id, ChangeKind::Attributes, record_copy).await??)
@@ -31,15 +33,15 @@ impl Gateway {
         key: &ObjectKey,
         id: VersionId,
         destination: &Destination,
-        reason: CopyReason,
+        repair: Option<Repair>,
     ) -> Result<(), StoreError> {
         let requeue = |record: &mut KeyRecord, policy: &WritePolicy, view: &NoncurrentView| {
-            record.requeue_version(id, destination, reason, &defer_delivery(policy.clone()), view)
+            record.requeue_version(id, destination, repair, &defer_delivery(policy.clone()), view)
         };
         Ok(self.change_version(key, Some(id), ChangeKind::Attributes, requeue).await??)
     }
 
-    /// Queues the versions of `key` that `selection` applies to and that have never been queued.
+    /// Queues the versions of `key` that `selection` needs.
     pub async fn queue_existing_versions(
         &self,
         key: &LocatedKey,
@@ -56,14 +58,14 @@ impl Gateway {
             let upload = key.get_upload_ref(label.upload);
             // An earlier read of the key's record would miss a version that has become current.
             if let Some(version) = key.set.read_version(upload).await?
-                && !version.copies.contains_key(selection.destination)
-                && selection.selects_version(&key.name.key, &version)
+                && selection.needs_version(&key.name.key, &version)
+                && !record.is_unflagged_expiry(&version, key.set.config.garbage.lifecycle_day)
             {
                 self.requeue_version(
                     &key.name,
                     label.get_unique_id(),
                     selection.destination,
-                    CopyReason::Comparison,
+                    Some(Repair::default()),
                 )
                 .await?;
             }

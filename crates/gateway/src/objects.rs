@@ -6,7 +6,7 @@ use std::sync::Arc;
 use barrow_hashing::{Crc64, derive_empty_part};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    Answer, Invocation, KeyError, KeyRecord, PublishedObject, ReplicationStatus,
+    Answer, Invocation, KeyError, KeyRecord, PublishedObject, ReplicationStatus, Stamps,
 };
 use barrow_set_client::{ObjectStream, PartCheck};
 use barrow_types::{
@@ -61,6 +61,8 @@ impl Gateway {
             previous_date,
             may_share_second,
             replication_status,
+            unique_id: found.label.get_unique_id(),
+            stamps: found.stamps,
             _lease,
         })
     }
@@ -121,6 +123,8 @@ pub struct OpenObject {
     /// Whether one of those may have a date in the same second as this object.
     pub may_share_second: bool,
     pub replication_status: Option<ReplicationStatus>,
+    pub unique_id: VersionId,
+    pub stamps: Stamps,
     _lease: Option<RemoteHandle<()>>,
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{BucketInfo, ChangeSource, WritePolicy};
-use barrow_types::{NodeId, Timestamp, mark_rare_branch};
+use barrow_protocol::records::{BucketInfo, ChangeSource, SiteId, WritePolicy};
+use barrow_types::version::Feature;
+use barrow_types::{Timestamp, mark_rare_branch};
 use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
@@ -37,14 +38,16 @@ pub(crate) struct PolicyReading {
 impl PolicyReading {
     /// Reads the time of the set of `key` while it waits for `bucket`.
     async fn read_policy(
-        node: NodeId,
+        gateway: &Gateway,
         key: &LocatedKey,
         bucket: impl Future<Output = Result<BucketInfo, StoreError>>,
     ) -> Result<Self, StoreError> {
         let read_clock = async { (key.set.read_time_bounds().await, Instant::now()) };
         let (bucket, (now, read_at)) = futures::join!(bucket, read_clock);
         let mut policy = WritePolicy::new(&bucket?, now?);
-        policy.delivery.node = Some(node);
+        policy.delivery.node = Some(gateway.cluster.node);
+        policy.delivery.site = gateway.get_site_id(&key.name.bucket);
+        policy.delivery.has_stamps = gateway.has_stamps();
         policy.delivery.source = CHANGE_SOURCE.try_get().unwrap_or_default();
         Ok(Self { policy, read_at })
     }
@@ -76,9 +79,18 @@ impl PolicyReading {
 }
 
 impl Gateway {
+    pub fn get_site_id(&self, bucket: &str) -> SiteId {
+        SiteId::new(self.cluster.get_map().cluster_id, bucket)
+    }
+
+    /// Returns whether replication may store and send stamps.
+    pub fn has_stamps(&self) -> bool {
+        self.cluster.versions.has_feature(Feature::REPLICATION_STAMPS)
+    }
+
     /// Like [`Self::confirm_bucket`], for a swap that can make the bucket nonempty.
     pub(crate) async fn read_policy(&self, key: &LocatedKey) -> Result<PolicyReading, StoreError> {
-        PolicyReading::read_policy(self.cluster.node, key, self.confirm_bucket(key)).await
+        PolicyReading::read_policy(self, key, self.confirm_bucket(key)).await
     }
 
     /// Like [`Self::read_policy`], for any other swap. It does not cancel a DeleteBucket.
@@ -86,6 +98,6 @@ impl Gateway {
         &self,
         key: &LocatedKey,
     ) -> Result<PolicyReading, StoreError> {
-        PolicyReading::read_policy(self.cluster.node, key, self.get_key_bucket(key)).await
+        PolicyReading::read_policy(self, key, self.get_key_bucket(key)).await
     }
 }

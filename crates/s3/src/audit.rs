@@ -15,6 +15,7 @@ use crate::admin_handler::AdminAccess;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
 use crate::protocol::query::Query;
+use crate::protocol::stamps::find_replication_header;
 use crate::protocol::versions::{
     DATE_HEADER, DELETE_MARKER_HEADER, LEGAL_HOLD_HEADER, MODE_HEADER, VERSION_HEADER,
 };
@@ -82,6 +83,8 @@ pub(crate) struct AuditFields {
     lock_mode: Option<String>,
     retain_until: Option<String>,
     legal_hold: Option<String>,
+    /// Whether the request claims to come from another site.
+    is_replication: bool,
     /// The signer of a request that asks to bypass governance. Its right depends on the object's key.
     bypassing_key: Option<AccessKey>,
     /// The bytes that a write has published, or that a response announces.
@@ -108,8 +111,13 @@ impl AuditRecord {
         let is_read = head.method.is_safe();
         let level =
             if is_read { AuditLevel::for_metadata_read(config) } else { AuditLevel::Everything };
-        let fields =
-            Mutex::new(AuditFields { level, fails_atomically: is_read, ..Default::default() });
+        let is_replication = find_replication_header(&head.headers).is_some();
+        let fields = Mutex::new(AuditFields {
+            level,
+            fails_atomically: is_read,
+            is_replication,
+            ..Default::default()
+        });
         Self { request_id, client, method: Some(head.method.clone()), fields }
     }
 
@@ -288,6 +296,7 @@ impl Drop for AuditRecord {
             retain_until = fields.retain_until,
             legal_hold = fields.legal_hold,
             bypass_governance = fields.is_bypass_granted(),
+            replication = fields.is_replication.then_some(true),
             prefix = fields.prefix,
             call = fields.call,
             document = fields.document,

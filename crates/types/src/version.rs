@@ -32,6 +32,8 @@ impl Feature {
     pub const COPY_GENERATIONS: Self = Self { first_version: 6 };
     /// The message that erases the old data of one set, on a disk of any set.
     pub const ERASURE_BY_SET: Self = Self { first_version: 6 };
+    /// Versions have the stamps of replication, and its rules have epochs.
+    pub const REPLICATION_STAMPS: Self = Self { first_version: 6 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

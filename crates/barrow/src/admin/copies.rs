@@ -71,13 +71,17 @@ pub async fn compare_copies(arguments: CompareArguments) -> Result<ExitCode> {
 }
 
 fn write_comparison(output: &mut dyn Write, page: &ComparisonPage) -> io::Result<()> {
-    let ComparisonPage { equal_count, pending_count, differences, errors, .. } = page;
+    let ComparisonPage { equal_count, pending_count, differences, notes, errors, .. } = page;
     for (index, entry) in differences.iter().enumerate() {
         if index == 0 {
             writeln!(output, "DIFFERENCE     REMOTE      KEY")?;
         }
         let (difference, remote, key) = (&entry.difference, &entry.remote, escape_name(&entry.key));
         writeln!(output, "{difference:13}  {remote:10}  {key} (version {})", entry.version_id)?;
+    }
+    for entry in notes {
+        let (note, remote, key) = (&entry.difference, &entry.remote, escape_name(&entry.key));
+        writeln!(output, "Note: {note} at {remote}: {key} (version {})", entry.version_id)?;
     }
     let count = differences.len();
     writeln!(output, "Copies: {equal_count} equal, {pending_count} pending, {count} different")?;

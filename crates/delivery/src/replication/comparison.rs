@@ -1,16 +1,16 @@
 //! `barrow admin compare`: reads back the copy of every version that a bucket's rules select.
 
-use barrow_gateway::LocatedKey;
-use barrow_gateway::{ListEntry, ListRequest};
-use barrow_protocol::records::{
-    CopyReason, Destination, ReplicationRule, Version, select_destinations,
-};
+use barrow_gateway::{ListEntry, ListRequest, LocatedKey};
+use barrow_protocol::records::{DeliveryRules, Version};
 use barrow_types::{Limit, ObjectKey};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::attributes::ObservedCopy;
+use super::decisions::LocalEntry;
+use super::findings::{Finding, KeyComparison, list_compared_versions};
 use super::lookup::CopyFinder;
-use super::verification::{find_content_difference, get_attribute_name, list_attribute_changes};
+use super::verification::read_lock_time;
 use crate::dispatcher::Delivery;
 use crate::error::{DeliveryError, DeliveryResult};
 
@@ -33,6 +33,9 @@ pub struct ComparisonPage {
     pub equal_count: u64,
     pub pending_count: u64,
     pub differences: Vec<CopyDifference>,
+    /// What clients of the remote have done, and replication leaves alone. These versions count as equal.
+    #[serde(default)]
+    pub notes: Vec<CopyDifference>,
     /// One for each key that could not be compared to its end.
     pub errors: Vec<String>,
     /// `None` after the last page.
@@ -54,6 +57,7 @@ impl ComparisonPage {
         self.equal_count += other.equal_count;
         self.pending_count += other.pending_count;
         self.differences.extend(other.differences);
+        self.notes.extend(other.notes);
         self.errors.extend(other.errors);
     }
 }
@@ -62,15 +66,15 @@ impl Delivery {
     pub async fn compare_copies(&self, call: CompareCopies) -> DeliveryResult<ComparisonPage> {
         let CompareCopies { bucket, prefix, start_after, requeues } = call;
         let settings = self.gateway.get_bucket_settings(&bucket).await?;
-        let rules = settings.list_replication_rules();
-        if rules.is_empty() {
+        let Some(rules) = settings.delivery.as_deref().filter(|it| !it.replication.is_empty())
+        else {
             let reason = format!("the bucket {bucket} has no replication rules");
             return Err(DeliveryError::Unconfigured(reason));
-        }
+        };
         // A remote that is down, or that has lost its bucket, fails once instead of for each key.
-        for rule in rules {
+        for rule in &rules.replication {
             self.create_finder(&ObjectKey::new(&bucket, ""), &rule.destination)?
-                .check_versioning()
+                .check_versioning(None)
                 .await?;
         }
         let limit = PAGE_LENGTH.get();
@@ -102,120 +106,102 @@ impl Delivery {
     async fn compare_key(
         &self,
         name: &ObjectKey,
-        rules: &[ReplicationRule],
+        rules: &DeliveryRules,
         requeues: bool,
         page: &mut ComparisonPage,
     ) -> DeliveryResult<()> {
         let (key, record) = self.gateway.locate_key(name).await?;
         let mut versions = self.gateway.list_key_versions(&key, &record).await?;
+        versions.retain(|it| !record.is_unflagged_expiry(it, key.set.config.garbage.lifecycle_day));
         // A worker may start at the first queued version, which must therefore be the oldest.
         versions.sort_by_key(|version| version.label.sequence);
-        let mut destinations = Vec::from_iter(rules.iter().map(|rule| &rule.destination));
+        let mut destinations =
+            Vec::from_iter(rules.replication.iter().map(|rule| &rule.destination));
         destinations.sort();
         destinations.dedup();
+        let (site, last_stamp) = (self.gateway.get_site_id(&name.bucket), record.get_last_stamp());
         for destination in destinations {
+            let compared =
+                list_compared_versions(&name.key, &versions, destination, &rules.replication);
+            let Some(head) = compared.last().map(|version| version.label) else { continue };
+            let is_pending = |version: &Version| version.find_pending_copy(destination).is_some();
+            if compared.iter().all(|version| is_pending(version)) {
+                page.pending_count += compared.len() as u64;
+                continue;
+            }
             let mut finder = self.create_finder(name, destination)?;
-            for version in versions.iter().filter(|it| needs_copy(name, it, destination, rules)) {
-                if version.find_pending_copy(destination).is_some() {
+            let comparison = KeyComparison {
+                versions: &versions,
+                remote: &finder.find_current(None).await?,
+                is_current_restored: record.is_current_restored(),
+                epoch: rules.get_epoch(destination),
+            };
+            let mut findings = Vec::new();
+            for version in compared {
+                // The queue ends with a check of the head.
+                let has_queue = record.find_copy_queue(destination).is_some();
+                if is_pending(version) || (version.label == head && has_queue) {
                     page.pending_count += 1;
                     continue;
                 }
-                let difference = match version.object {
-                    Some(_) => self.compare_object(&mut finder, version, destination).await?,
-                    None => compare_marker(&finder, &versions).await?,
-                };
-                let (difference, reason) = match difference {
-                    Some(difference) => (difference, CopyReason::Comparison),
-                    None if is_copy_hidden(&key, &finder, version, destination).await? => {
-                        ("not current", CopyReason::Reordering)
+                let entry = LocalEntry { version, destination, site, last_stamp };
+                let is_head = version.label == head;
+                let found = compare_version(&key, &mut finder, &comparison, entry, is_head).await?;
+                findings.push((version, found));
+            }
+            // A change of the key can have been copied meanwhile, or be on its way.
+            let has_difference = |found: &[Finding]| {
+                found.iter().any(|finding| matches!(finding, Finding::Difference(..)))
+            };
+            let has_changed = findings.iter().any(|(_, found)| has_difference(found)) && {
+                let latest = key.read_record().await?;
+                latest.get_current_label() != record.get_current_label()
+                    || latest.find_copy_queue(destination).is_some()
+                        && record.find_copy_queue(destination).is_none()
+            };
+            for (version, found) in findings {
+                if has_changed && has_difference(&found) {
+                    page.pending_count += 1;
+                    continue;
+                }
+                page.equal_count += u64::from(!has_difference(&found));
+                for finding in found {
+                    let (list, difference) = match finding {
+                        Finding::Note(note) => (&mut page.notes, note),
+                        Finding::Difference(difference, _) => (&mut page.differences, difference),
+                    };
+                    list.push(CopyDifference {
+                        key: name.key.clone(),
+                        version_id: version.label.get_version_id().to_string(),
+                        remote: destination.remote.clone(),
+                        difference: difference.to_owned(),
+                    });
+                    if let Finding::Difference(_, repair) = finding
+                        && requeues
+                    {
+                        let id = version.label.get_unique_id();
+                        self.gateway.requeue_version(name, id, destination, Some(repair)).await?;
                     }
-                    None => {
-                        page.equal_count += 1;
-                        continue;
-                    }
-                };
-                page.differences.push(CopyDifference {
-                    key: name.key.clone(),
-                    version_id: version.label.get_version_id().to_string(),
-                    remote: destination.remote.clone(),
-                    difference: difference.to_owned(),
-                });
-                if requeues {
-                    let id = version.label.get_unique_id();
-                    self.gateway.requeue_version(name, id, destination, reason).await?;
                 }
             }
         }
         Ok(())
     }
-
-    async fn compare_object(
-        &self,
-        finder: &mut CopyFinder,
-        version: &Version,
-        destination: &Destination,
-    ) -> DeliveryResult<Option<&'static str>> {
-        let copy = finder.find_copy(version, destination).await?;
-        let Some((object, copy)) = version.object.as_ref().zip(copy) else {
-            return Ok(Some("absent"));
-        };
-        if let Some(name) = find_content_difference(object, &copy) {
-            return Ok(Some(name));
-        }
-        let now = self.gateway.environment.get_timestamp();
-        Ok(list_attribute_changes(finder, object, &copy, now)
-            .await?
-            .first()
-            .map(get_attribute_name))
-    }
 }
 
-/// An object from before the rules counts too. A delete marker counts only while it is current.
-fn needs_copy(
-    name: &ObjectKey,
-    version: &Version,
-    destination: &Destination,
-    rules: &[ReplicationRule],
-) -> bool {
-    let has_been_queued = version.copies.contains_key(destination);
-    match &version.object {
-        Some(object) => {
-            has_been_queued
-                || select_destinations(rules, &name.key, Some(object)).contains(&destination)
-        }
-        None => has_been_queued && version.replaced.is_none(),
-    }
-}
-
-/// Returns whether `version` is the current object here, but a delete marker or the copy of another
-/// version is current at the remote. An object that a client has written there may be newer.
-async fn is_copy_hidden(
+/// Reads what [`KeyComparison::compare_version`] needs.
+async fn compare_version<'a>(
     key: &LocatedKey,
-    finder: &CopyFinder,
-    version: &Version,
-    destination: &Destination,
-) -> DeliveryResult<bool> {
-    if version.object.is_none() || version.replaced.is_some() || version.find_source_id().is_some()
-    {
-        return Ok(false);
-    }
-    let current = finder.find_current().await?;
-    if current.is_some_and(|it| it.source_id.is_none() || it.has_origin_of(version)) {
-        return Ok(false);
-    }
-    // A change of the key can have been copied meanwhile, or be on its way.
-    let record = key.read_record().await?;
-    Ok(record.get_current_label() == Some(&version.label)
-        && record.find_copy_queue(destination).is_none())
-}
-
-/// The current version is a delete marker, so no copy of `versions` may be current at the remote.
-async fn compare_marker(
-    finder: &CopyFinder,
-    versions: &[Version],
-) -> DeliveryResult<Option<&'static str>> {
-    let current = finder.find_current().await?;
-    let is_copy =
-        current.is_some_and(|it| versions.iter().any(|version| it.has_origin_of(version)));
-    Ok(is_copy.then_some("delete marker"))
+    finder: &mut CopyFinder,
+    comparison: &KeyComparison<'a>,
+    entry: LocalEntry<'a>,
+    is_head: bool,
+) -> DeliveryResult<Vec<Finding>> {
+    let (version, remote) = (entry.version, comparison.remote);
+    let copy = finder.find_copy(entry, remote, false, true).await?;
+    let Some(object) = &copy else { return comparison.compare_version(entry, None, is_head) };
+    let tags = Some(finder.get_client().read_tags(&finder.key, &object.id).await?);
+    let now = read_lock_time(key, version).await?;
+    let copy = ObservedCopy { object, tags, has_stamps: remote.site.is_some(), now };
+    comparison.compare_version(entry, Some(&copy), is_head)
 }

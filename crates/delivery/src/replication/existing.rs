@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use barrow_disk::registers::IndexRow;
 use barrow_protocol::records::{
-    ExistingSelection, ReplicationRule, format_history_scope, format_object_scope,
-    parse_indexed_key,
+    DeliveryRules, ExistingSelection, format_history_scope, format_object_scope, parse_indexed_key,
 };
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::{Replica, scan_names};
@@ -49,7 +48,7 @@ impl Delivery {
     /// A key that fails does not stop the others.
     async fn scan_bucket(&self, replica: &Replica, bucket: &str) -> ScanResult {
         let settings = self.gateway.get_bucket_settings(bucket).await?;
-        let (rules, mut result) = (settings.list_replication_rules(), Ok(()));
+        let (rules, mut result) = (settings.delivery.as_deref(), Ok(()));
         // A key can only go from the first scope to the second.
         for scope in [format_object_scope(bucket), format_history_scope(bucket)] {
             let selection = Selection::new(scope, "");
@@ -76,7 +75,7 @@ impl Delivery {
         &self,
         replica: &Replica,
         name: ObjectKey,
-        rules: &[ReplicationRule],
+        rules: Option<&DeliveryRules>,
     ) -> ScanResult {
         for selection in ExistingSelection::list_selections(rules, &name.key) {
             let key = self.locate_on_set(&name, replica.set.clone());

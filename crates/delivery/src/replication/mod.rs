@@ -10,11 +10,18 @@
 //!   conditional on the remote object that the worker saw, and its last byte is sent only while the
 //!   worker has the claim (`object`).
 //!
-//! A version is complete once its copy has been read back (`verification`).
+//! `decisions` and `attributes` say what to write. A version is complete once its copy has been read
+//! back (`verification`), and a queue ends once the right version is current there (`head`).
 
+mod attributes;
 mod comparison;
+mod decisions;
 mod existing;
+mod findings;
+mod head;
 mod lookup;
+#[cfg(test)]
+mod model;
 mod multipart;
 mod object;
 mod part_tasks;
@@ -29,13 +36,14 @@ use std::time::Duration;
 use barrow_gateway::LocatedKey;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    CopyOutcome, CopyQueue, CopyResult, Destination, ExistingSelection, KeyRecord, PendingCopy,
-    QueueClaim, RemoteUpload, ReplicationRule, Version, VersionLabel,
+    CopyOutcome, CopyQueue, CopyResult, DeliveryRules, Destination, ExistingSelection, KeyRecord,
+    PendingCopy, QueueClaim, RemoteUpload, Version, VersionLabel,
 };
-use barrow_types::{Limit, ObjectKey, Timestamp};
+use barrow_types::{Limit, ObjectKey, Timestamp, VersionId};
 use tokio::time::{Instant, sleep};
 
 pub use self::comparison::{CompareCopies, ComparisonPage, CopyDifference};
+use self::decisions::LocalEntry;
 use self::lookup::CopyFinder;
 pub(crate) use self::part_tasks::PartTasks;
 pub use self::recovery::RemoteCopy;
@@ -64,6 +72,10 @@ struct QueueRun<'a> {
     is_resumed: bool,
     /// The failure of a version that does not hold back the later ones.
     deferred_error: Option<DeliveryError>,
+    /// [`KeyRecord::get_last_stamp`] at the last read.
+    last_stamp: u64,
+    /// The head that this attempt has queued, because it was not current at the destination.
+    requeued_head: Option<VersionId>,
 }
 
 impl Delivery {
@@ -77,11 +89,11 @@ impl Delivery {
         let is_resumed = predecessor != Predecessor::None;
         let rules = self.read_rules(key, destination).await?;
         let mut finder = None;
-        if !rules.is_empty() {
-            let created = self.create_finder(&key.name, destination)?;
+        if rules.is_some() {
+            let mut created = self.create_finder(&key.name, destination)?;
             if is_resumed && queue.version_count > 0 {
                 // While the remote is down, this fails before the claim costs a swap.
-                created.find_current().await?;
+                created.find_current(None).await?;
             }
             finder = Some(created);
         }
@@ -101,6 +113,8 @@ impl Delivery {
             upload: None,
             is_resumed,
             deferred_error: None,
+            last_stamp: 0,
+            requeued_head: None,
         };
         let result = run.run_passes(rules).await;
         if let Err(error) = result {
@@ -109,19 +123,18 @@ impl Delivery {
         run.deferred_error.map_or(Ok(()), Err)
     }
 
-    /// Returns the bucket's rules for `destination`. Queued versions are copied while there is any,
-    /// even a disabled one.
+    /// Returns the bucket's rules if any names `destination`. Queued versions are copied even if that is
+    /// disabled.
     async fn read_rules(
         &self,
         key: &LocatedKey,
         destination: &Destination,
-    ) -> Result<Vec<ReplicationRule>, StoreError> {
+    ) -> Result<Option<Arc<DeliveryRules>>, StoreError> {
         let settings = match self.gateway.get_key_bucket(key).await {
-            Err(StoreError::NoSuchBucket) => return Ok(Vec::new()),
+            Err(StoreError::NoSuchBucket) => return Ok(None),
             bucket => bucket?.settings,
         };
-        let rules = settings.list_replication_rules().iter();
-        Ok(rules.filter(|rule| rule.destination == *destination).cloned().collect())
+        Ok(settings.delivery.filter(|rules| rules.has_destination(destination)))
     }
 
     fn create_finder(
@@ -130,7 +143,11 @@ impl Delivery {
         destination: &Destination,
     ) -> DeliveryResult<CopyFinder> {
         let remote: Arc<RemoteTarget> = self.get_targets().get_remote(destination, &key.bucket)?;
-        Ok(CopyFinder::new(remote, ObjectKey::new(&destination.bucket, &key.key)))
+        Ok(CopyFinder::new(
+            remote,
+            ObjectKey::new(&destination.bucket, &key.key),
+            self.gateway.has_stamps(),
+        ))
     }
 
     async fn claim_queue(
@@ -145,11 +162,11 @@ impl Delivery {
     }
 }
 
-impl QueueRun<'_> {
+impl<'a> QueueRun<'a> {
     /// Ends with the queue, after a deferred error, or once the destination has gained or lost its rules.
-    async fn run_passes(&mut self, mut rules: Vec<ReplicationRule>) -> DeliveryResult<()> {
-        while rules.is_empty() == self.finder.is_none()
-            && self.run_pass(&rules).await?
+    async fn run_passes(&mut self, mut rules: Option<Arc<DeliveryRules>>) -> DeliveryResult<()> {
+        while rules.is_none() == self.finder.is_none()
+            && self.run_pass(rules.as_deref()).await?
             && self.deferred_error.is_none()
         {
             rules = self.delivery.read_rules(self.key, self.destination).await?;
@@ -157,19 +174,22 @@ impl QueueRun<'_> {
         Ok(())
     }
 
-    /// Copies the versions that are pending now. Returns whether the queue still exists.
-    async fn run_pass(&mut self, rules: &[ReplicationRule]) -> DeliveryResult<bool> {
+    /// Copies the versions that are pending now. Returns whether to continue with another pass.
+    async fn run_pass(&mut self, rules: Option<&DeliveryRules>) -> DeliveryResult<bool> {
         let (gateway, key) = (&self.delivery.gateway, self.key);
         let mut record = key.read_durable_record().await?;
         // The older versions must reach the destination first.
         for selection in ExistingSelection::list_selections(rules, &key.name.key) {
-            if record.needs_existing_scan(&selection) {
+            if selection.destination == self.destination && record.needs_existing_scan(&selection) {
                 gateway.queue_existing_versions(key, &selection).await?;
                 record = key.read_durable_record().await?;
             }
         }
         let Some(queue) = self.adopt_queue(&record)? else { return Ok(false) };
         self.abort_unused_upload().await?;
+        if queue.version_count == 0 {
+            return self.finish_queue(&queue).await;
+        }
         let current = record.get_current_label().copied();
         let labels = match current {
             Some(label) if label.sequence <= queue.first_sequence => vec![label],
@@ -193,7 +213,7 @@ impl QueueRun<'_> {
         }
     }
 
-    /// Returns whether the queue still exists.
+    /// Returns false once the queue has ended, or the destination has gained or lost its rules.
     async fn copy_chunk(&mut self, labels: &[VersionLabel]) -> DeliveryResult<bool> {
         for label in labels {
             let version = self.key.set.read_version(self.key.get_upload_ref(label.upload)).await?;
@@ -207,12 +227,13 @@ impl QueueRun<'_> {
                 result => result?,
             };
             let gateway = &self.delivery.gateway;
-            let record = gateway.record_copy(&self.key.name, self.destination, &result).await?;
+            let (record, has_rules) =
+                gateway.record_copy(&self.key.name, self.destination, &result).await?;
             if let CopyOutcome::Verified { .. } = result.outcome {
                 let labels = [("target", self.destination.remote.clone())];
                 metrics::counter!("barrow_replication_versions_total", &labels).increment(1);
             }
-            if self.adopt_queue(&record)?.is_none() {
+            if self.adopt_queue(&record)?.is_none() || has_rules != self.finder.is_some() {
                 return Ok(false);
             }
         }
@@ -227,7 +248,10 @@ impl QueueRun<'_> {
         let (outcome, is_remote_current) = match self.finder.take() {
             None => (CopyOutcome::Cancelled, false),
             Some(mut finder) => {
-                let result = self.send_version(&mut finder, version, pending.reason).await;
+                // A reload may have removed the remote, or changed its key.
+                let targets = self.delivery.get_targets();
+                finder.remote = targets.get_remote(self.destination, &self.key.name.bucket)?;
+                let result = self.send_version(&mut finder, version).await;
                 self.finder = Some(finder);
                 result?
             }
@@ -235,6 +259,14 @@ impl QueueRun<'_> {
         let version = version.label.get_unique_id();
         let (claim, number) = (self.claim, pending.number);
         Ok(CopyResult { claim, version, number, outcome, is_remote_current })
+    }
+
+    fn describe_entry<'b>(&self, version: &'b Version) -> LocalEntry<'b>
+    where
+        'a: 'b,
+    {
+        let site = self.delivery.gateway.get_site_id(&self.key.name.bucket);
+        LocalEntry { version, destination: self.destination, site, last_stamp: self.last_stamp }
     }
 
     /// Keeps the first unsettled write, because that decides when the next attempt may start.
@@ -269,6 +301,7 @@ impl QueueRun<'_> {
             return Err(DeliveryError::ClaimLost);
         }
         self.upload.clone_from(&queue.upload);
+        self.last_stamp = record.get_last_stamp();
         Ok(Some(queue.clone()))
     }
 

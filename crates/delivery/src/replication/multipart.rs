@@ -6,7 +6,7 @@ use std::time::Duration;
 use barrow_hashing::combine_crc64s;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CopyPart, PartProgress};
-use barrow_protocol::records::{KeyRecord, RemoteUpload, Version};
+use barrow_protocol::records::{KeyRecord, RemoteUpload, Stamps, Version};
 use barrow_set_client::PartCheck;
 use barrow_types::{
     ChecksumAlgorithm, Limit, NodeId, ObjectData, ObjectInfo, PartInfo, VersionId, mark_rare_branch,
@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use super::QueueRun;
 use super::lookup::CopyFinder;
 use crate::error::{DeliveryError, DeliveryResult, TargetError};
+use crate::targets::RemoteWrite;
 
 /// The parts of one object that are sent at a time. A link with a long round trip needs many.
 const MAX_PARTS_IN_FLIGHT: Limit<usize> = Limit::new(96, 2);
@@ -27,15 +28,23 @@ const MAX_FAILED_NODES: usize = 6;
 const THROTTLE_DELAY: Duration = Duration::from_secs(2);
 /// The attempt ends after this many throttled parts in a row, so that status shows the cause.
 const MAX_THROTTLED_PARTS: usize = 2 * 64;
+/// The parts of a master can take hours, which must end soon after the deletion of its rules.
+const RULE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A remote upload that has all of its parts.
+pub(super) struct UploadedParts {
+    upload_id: String,
+    parts: Vec<PartInfo>,
+}
 
 impl QueueRun<'_> {
-    /// Returns false if the upload of an earlier attempt has ended. The caller then looks for its copy.
-    pub(super) async fn send_multipart(
+    /// Returns `None` if the upload of an earlier attempt has ended. The caller then looks for its copy.
+    pub(super) async fn upload_parts(
         &mut self,
         finder: &CopyFinder,
         version: &Version,
         copy: &ObjectInfo,
-    ) -> DeliveryResult<bool> {
+    ) -> DeliveryResult<Option<UploadedParts>> {
         let (client, id) = (finder.get_client(), version.label.get_unique_id());
         let parts = self.load_parts(copy).await?;
         let (upload_id, stored) = match self.upload.clone() {
@@ -43,12 +52,12 @@ impl QueueRun<'_> {
                 mark_rare_branch!("a copy resumes its remote upload");
                 match client.list_parts(&finder.key, &upload.id).await {
                     Err(TargetError::NoSuchUpload) => {
-                        return self.end_upload().await.map(|()| false);
+                        return self.end_upload().await.map(|()| None);
                     }
                     stored => (upload.id, stored?),
                 }
             }
-            Some(_) => return self.end_upload().await.map(|()| false),
+            Some(_) => return self.end_upload().await.map(|()| None),
             None => (self.begin_upload(finder, id, copy).await?, Default::default()),
         };
         let missing =
@@ -57,10 +66,46 @@ impl QueueRun<'_> {
         let (key, destination) = (self.key.name.clone(), self.destination.clone());
         let call =
             CopyPart { key, version: id, destination, remote_upload_id: upload_id, part_index: 0 };
-        self.send_parts(&call, missing).await?;
+        tokio::select! {
+            biased;
+            result = self.send_parts(&call, missing) => result?,
+            error = self.wait_for_rule_deletion() => return Err(error),
+        }
+        Ok(Some(UploadedParts { upload_id: call.remote_upload_id, parts }))
+    }
+
+    pub(super) async fn complete_upload(
+        &self,
+        finder: &CopyFinder,
+        copy: &ObjectInfo,
+        UploadedParts { upload_id, parts }: &UploadedParts,
+        write: RemoteWrite<'_>,
+    ) -> DeliveryResult<()> {
+        // The upload has the tags of its creation, which may be older than their stamp is now.
+        let write = RemoteWrite { stamps: &Stamps { tags: 0, ..write.stamps.clone() }, ..write };
         self.confirm_claim().await?;
-        client.complete_upload(&finder.key, &call.remote_upload_id, copy, &parts).await?;
-        Ok(true)
+        Ok(finder.get_client().complete_upload(&finder.key, upload_id, copy, parts, write).await?)
+    }
+
+    /// Aborts the remote upload of `version`, if it has one. Another site may have sent it meanwhile.
+    pub(super) async fn end_upload_of(&mut self, version: &Version) -> DeliveryResult<()> {
+        let id = version.label.get_unique_id();
+        if self.upload.as_ref().is_some_and(|it| it.version == id) {
+            self.end_upload().await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn wait_for_rule_deletion(&self) -> DeliveryError {
+        loop {
+            sleep(RULE_CHECK_INTERVAL).await;
+            if matches!(self.delivery.read_rules(self.key, self.destination).await, Ok(None)) {
+                return DeliveryError::Unconfigured(
+                    "the replication rules have been deleted".into(),
+                );
+            }
+        }
     }
 
     /// Aborts the remote upload of a version that has been deleted, or whose rule has been removed.
@@ -113,7 +158,7 @@ impl QueueRun<'_> {
         };
         if let Err(error) = abort.await {
             // A destination without rules may be gone for good, and must not keep its queue.
-            if !self.delivery.read_rules(self.key, self.destination).await?.is_empty() {
+            if self.delivery.read_rules(self.key, self.destination).await?.is_some() {
                 return Err(error);
             }
         }

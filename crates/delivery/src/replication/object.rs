@@ -2,7 +2,8 @@
 
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    CopyOutcome, CopyReason, SOURCE_DATE_HEADER, SOURCE_VERSION_HEADER, Version,
+    CopyOutcome, CopyReason, SOURCE_DATE_HEADER, SOURCE_ORDER_HEADER, SOURCE_VERSION_HEADER,
+    Version,
 };
 use barrow_set_client::ObjectStream;
 use barrow_types::{ObjectInfo, Timestamp, mark_rare_branch};
@@ -11,18 +12,18 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
+use super::attributes::find_binding_retention;
+use super::decisions::{LocalEntry, Step};
 use super::lookup::CopyFinder;
+use super::multipart::UploadedParts;
 use super::part_tasks::count_sent_bytes;
-use super::verification::find_binding_retention;
+use super::verification::read_lock_time;
 use super::{QueueRun, is_deadline_near};
-use crate::error::{DeliveryError, DeliveryResult};
-use crate::targets::RemoteObject;
+use crate::error::{DeliveryError, DeliveryResult, TargetError};
+use crate::targets::{RemoteKey, RemoteObject, RemoteWrite};
 
-/// The result of a search for a copy.
-enum Lookup {
-    Found { copy: RemoteObject, is_current: bool },
-    Missing { current: Option<RemoteObject> },
-}
+/// An attempt ends once the destination's key has changed this often between a read and its write.
+const MAX_OUTDATED_WRITES: usize = 4;
 
 impl QueueRun<'_> {
     /// Returns the outcome, and whether `version` is known to be current at the destination.
@@ -30,122 +31,121 @@ impl QueueRun<'_> {
         &mut self,
         finder: &mut CopyFinder,
         version: &Version,
-        reason: CopyReason,
     ) -> DeliveryResult<(CopyOutcome, bool)> {
+        let entry = self.describe_entry(version);
+        let (mut has_sent, mut uploaded, mut outdated_count) = (false, None, 0);
+        loop {
+            let (remote, copy) = self.observe_remote(finder, entry, has_sent).await?;
+            let needs_copy = match entry.plan_step(&remote, copy.as_ref()) {
+                _ if has_sent && copy.is_none() => {
+                    let reason = "the remote has acknowledged a copy, but does not show it with its metadata";
+                    return Err(DeliveryError::Mismatch(reason.into()));
+                }
+                Step::Skip => {
+                    self.end_upload_of(version).await?;
+                    let remote_id = entry.find_skipped_id(&remote);
+                    return Ok((CopyOutcome::Verified { remote_id }, false));
+                }
+                Step::SendMarker | Step::SendCopy => true,
+                Step::RepeatCopy => !has_sent && self.is_head(version).await?,
+                Step::VerifyCopy => false,
+            };
+            if let Some(copy) = copy.filter(|_| !needs_copy) {
+                return self.finish_copy(finder, entry, (&remote, &copy), has_sent).await;
+            }
+            // Without versioning, the write would destroy the current object.
+            finder.check_versioning(Some(&remote)).await?;
+            match self.write_version(finder, entry, &remote, &mut uploaded).await {
+                Ok(_) if version.object.is_none() => {
+                    return Ok((CopyOutcome::Verified { remote_id: None }, true));
+                }
+                Err(DeliveryError::Target(TargetError::Outdated(_)))
+                    if outdated_count < MAX_OUTDATED_WRITES =>
+                {
+                    outdated_count += 1;
+                }
+                result => has_sent = result?,
+            }
+        }
+    }
+
+    /// Returns the destination's key, and any copy that it has of `entry`. `has_sent` if this worker has
+    /// just created one.
+    pub(super) async fn observe_remote(
+        &self,
+        finder: &mut CopyFinder,
+        entry: LocalEntry<'_>,
+        has_sent: bool,
+    ) -> DeliveryResult<(RemoteKey, Option<RemoteObject>)> {
+        let remote = finder.find_current(has_sent.then_some(entry.version)).await?;
+        let may_search = entry.needs_search(&remote, has_sent || self.is_resumed);
+        let copy = finder.find_copy(entry, &remote, has_sent, may_search).await?;
+        if copy.is_some() && !has_sent && entry.has_reason(CopyReason::Publication) {
+            mark_rare_branch!("a worker finds the copy of an interrupted attempt");
+        }
+        Ok((remote, copy))
+    }
+
+    /// Returns whether the destination now has the version. Otherwise the caller must read its key again:
+    /// another site may have sent the version during the hours that the parts in `uploaded` have taken.
+    async fn write_version(
+        &mut self,
+        finder: &CopyFinder,
+        entry: LocalEntry<'_>,
+        observed: &RemoteKey,
+        uploaded: &mut Option<UploadedParts>,
+    ) -> DeliveryResult<bool> {
+        let (version, stamps) = (entry.version, &entry.describe_stamps());
+        let write = RemoteWrite { observed, stamps };
         let Some(object) = &version.object else {
-            self.send_delete_marker(finder, reason).await?;
-            return Ok((CopyOutcome::Verified { remote_id: None }, true));
+            let deadline = self.confirm_claim().await?;
+            let result = finder.get_client().add_delete_marker(&finder.key, write, deadline).await;
+            return result.map(|()| true).map_err(DeliveryError::from_write);
         };
-        let (copy, is_current) = self.find_or_create_copy(finder, version, object, reason).await?;
+        let now = read_lock_time(self.key, version).await?;
+        let copy = describe_copy(version, object, observed, now);
+        match uploaded {
+            _ if object.etag.part_count.is_none() => self.send_whole(finder, &copy, write).await?,
+            Some(parts) => self.complete_upload(finder, &copy, parts, write).await?,
+            None => {
+                *uploaded = self.upload_parts(finder, version, &copy).await?;
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn finish_copy(
+        &mut self,
+        finder: &CopyFinder,
+        entry: LocalEntry<'_>,
+        (remote, copy): (&RemoteKey, &RemoteObject),
+        has_sent: bool,
+    ) -> DeliveryResult<(CopyOutcome, bool)> {
         // The next write of the key would replace it, so this also holds back the later versions.
         if copy.id == "null" {
             let reason = "the remote has stored the copy as a null version. Delete that, and enable versioning for its key";
             return Err(DeliveryError::Mismatch(reason.into()));
         }
-        let remote_id = copy.id.clone();
-        let outcome = match self.verify_copy(finder, version, copy, reason).await {
-            Ok(()) => CopyOutcome::Verified { remote_id: Some(remote_id) },
+        if !has_sent {
+            self.end_upload_of(entry.version).await?;
+        }
+        let outcome = match self.verify_copy(finder, entry, (remote, copy), has_sent).await {
+            Ok(outcome) => outcome,
             Err(DeliveryError::ClaimLost) => return Err(DeliveryError::ClaimLost),
             Err(error) => {
                 self.defer_error(error);
-                CopyOutcome::Unverified { remote_id }
+                CopyOutcome::Unverified { remote_id: copy.id.clone() }
             }
         };
-        Ok((outcome, is_current))
-    }
-
-    /// A key without a current object needs no marker, which also makes a repetition harmless.
-    async fn send_delete_marker(
-        &self,
-        finder: &CopyFinder,
-        reason: CopyReason,
-    ) -> DeliveryResult<()> {
-        if let Some(current) = finder.find_current().await? {
-            // An old marker must not hide an object that a client has written at the remote since.
-            if reason == CopyReason::Comparison {
-                let record = self.key.read_record().await?;
-                let versions = self.delivery.gateway.list_key_versions(self.key, &record).await?;
-                if !versions.iter().any(|version| current.has_origin_of(version)) {
-                    return Ok(());
-                }
-            }
-            // Without versioning, the request would delete the object for good.
-            finder.check_versioning().await?;
-            let deadline = self.confirm_claim().await?;
-            let result =
-                finder.get_client().add_delete_marker(&finder.key, &current, deadline).await;
-            result.map_err(DeliveryError::from_write)?;
-        }
-        Ok(())
-    }
-
-    async fn find_or_create_copy(
-        &mut self,
-        finder: &mut CopyFinder,
-        version: &Version,
-        object: &ObjectInfo,
-        reason: CopyReason,
-    ) -> DeliveryResult<(RemoteObject, bool)> {
-        let mut has_sent = false;
-        loop {
-            let current = match self.find_copy(finder, version, reason, has_sent).await? {
-                Lookup::Found { copy, is_current } => return Ok((copy, is_current)),
-                Lookup::Missing { .. } if has_sent => {
-                    let reason = "the remote has acknowledged a copy, but does not show it with its metadata";
-                    return Err(DeliveryError::Mismatch(reason.into()));
-                }
-                Lookup::Missing { current } => current,
-            };
-            finder.check_versioning().await?;
-            let copy =
-                describe_copy(version, object, self.delivery.gateway.environment.get_timestamp());
-            if object.etag.part_count.is_some() {
-                has_sent = self.send_multipart(finder, version, &copy).await?;
-                if !has_sent {
-                    finder.forget_listing();
-                }
-            } else {
-                self.send_whole(finder, &copy, current.as_ref()).await?;
-                has_sent = true;
-            }
-        }
-    }
-
-    /// `has_sent` is true if this worker has just created the copy.
-    async fn find_copy(
-        &self,
-        finder: &mut CopyFinder,
-        version: &Version,
-        reason: CopyReason,
-        has_sent: bool,
-    ) -> DeliveryResult<Lookup> {
-        let current = finder.find_current().await?;
-        if let Some(copy) = current.clone().filter(|object| object.has_origin_of(version)) {
-            if !has_sent && reason == CopyReason::Publication {
-                mark_rare_branch!("a worker finds the copy of an interrupted attempt");
-            }
-            return Ok(Lookup::Found { copy, is_current: true });
-        }
-        if reason == CopyReason::Reordering && version.replaced.is_none() && !has_sent {
-            return Ok(Lookup::Missing { current });
-        }
-        // A new copy is normally current, so a backlog keeps one listing for all of its versions.
-        if has_sent {
-            finder.forget_listing();
-        }
-        let mut copy = finder.find_recorded(version, self.destination).await?;
-        if copy.is_none() && (has_sent || self.is_resumed || reason != CopyReason::Publication) {
-            copy = finder.search_versions(version).await?;
-        }
-        Ok(copy
-            .map_or(Lookup::Missing { current }, |copy| Lookup::Found { copy, is_current: false }))
+        Ok((outcome, remote.find_object() == Some(copy)))
     }
 
     async fn send_whole(
         &self,
         finder: &CopyFinder,
         copy: &ObjectInfo,
-        replaced: Option<&RemoteObject>,
+        write: RemoteWrite<'_>,
     ) -> DeliveryResult<()> {
         let node_count = self.delivery.gateway.cluster.list_present_nodes().len();
         // The remote compares the body with its MD5.
@@ -153,8 +153,7 @@ impl QueueRun<'_> {
             finder.remote.transfers.open_body(self.key, copy, 0..copy.size, node_count).await?;
         let deadline = self.confirm_claim().await?;
         let body = self.confirm_before_last_byte(body, copy.size, deadline);
-        let result =
-            finder.get_client().put_object(&finder.key, copy, replaced, body, deadline).await;
+        let result = finder.get_client().put_object(&finder.key, copy, write, body, deadline).await;
         result.map_err(DeliveryError::from_write)?;
         count_sent_bytes(self.destination, copy.size);
         Ok(())
@@ -181,13 +180,24 @@ impl QueueRun<'_> {
 }
 
 /// Returns `object` with the attributes of its copy. A replica keeps the id and date of its original.
-fn describe_copy(version: &Version, object: &ObjectInfo, now: Timestamp) -> ObjectInfo {
+pub(super) fn describe_copy(
+    version: &Version,
+    object: &ObjectInfo,
+    remote: &RemoteKey,
+    now: Timestamp,
+) -> ObjectInfo {
     let mut copy = object.clone();
     let date = humantime::format_rfc3339_millis(object.modified.to_system_time()).to_string();
     for (name, value) in
         [(SOURCE_VERSION_HEADER, version.get_origin_id()), (SOURCE_DATE_HEADER, date)]
     {
         copy.attributes.headers.entry(name.to_owned()).or_insert(value.into());
+    }
+    copy.attributes.headers.remove(SOURCE_ORDER_HEADER);
+    // Another sender would otherwise take the copy for an old version, and repeat its own above it.
+    if remote.site.is_none() && version.is_order_raised() {
+        let order = version.get_order().to_string();
+        copy.attributes.headers.insert(SOURCE_ORDER_HEADER.to_owned(), order.into());
     }
     copy.attributes.lock.retention = find_binding_retention(object, now);
     copy

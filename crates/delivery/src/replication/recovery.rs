@@ -38,7 +38,11 @@ impl Delivery {
             let Some(bucket) = remote.buckets.get(&key.bucket) else { continue };
             let destination = Destination { remote: name.clone(), bucket: bucket.clone() };
             let mut finder = self.create_finder(key, &destination)?;
-            match finder.find_copy(version, &destination).await {
+            let copy = match finder.find_recorded(version, &destination).await {
+                Ok(None) => finder.search_versions(version).await,
+                recorded => recorded,
+            };
+            match copy {
                 Ok(Some(copy)) if find_content_difference(object, &copy).is_none() => {
                     return Ok(Some(RemoteCopy { finder, id: copy.id }));
                 }

@@ -18,17 +18,17 @@ impl Delivery {
         prefix: &str,
     ) -> Result<(), DeliveryError> {
         let probe = ObjectKey::new(&bucket.name, format!("{prefix}{PROBE_KEY}"));
-        let finder = self.create_finder(&probe, destination)?;
+        let mut finder = self.create_finder(&probe, destination)?;
+        finder.check_versioning(None).await?;
+        finder.find_current(None).await?;
         let (client, key) = (finder.get_client(), &finder.key);
         let refuse = |defect| Err(DeliveryError::Mismatch(format!("the remote bucket {defect}")));
 
-        finder.check_versioning().await?;
         let needs_lock = bucket.settings.object_lock.is_some();
         if needs_lock && !client.has_object_lock(&key.bucket).await? {
             return refuse("does not have object lock, which this bucket has");
         }
         client.list_versions(key).await?;
-        finder.find_current().await?;
 
         let mut attributes = ObjectAttributes::default();
         attributes.lock.legal_hold = needs_lock.then_some(false);

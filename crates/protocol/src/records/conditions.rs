@@ -2,6 +2,7 @@
 
 use barrow_types::ETag;
 
+use super::delivery::{StampedWrite, Stamps};
 use super::key::KeyError;
 use super::order::SignedRequest;
 
@@ -33,9 +34,14 @@ pub struct WriteConditions {
     pub protects_null_version: bool,
     /// Refuses a delayed request if one that was signed later has changed the key.
     pub signed_request: Option<SignedRequest>,
+    pub stamped_write: Option<Box<StampedWrite>>,
 }
 
 impl WriteConditions {
+    pub(super) fn find_stamps(&self) -> Option<&Stamps> {
+        self.stamped_write.as_ref().map(|write| &write.stamps)
+    }
+
     /// Evaluates the conditions against `current`, the entity tag of the key's object, if any.
     pub fn check_etag(&self, current: Option<&ETag>) -> Result<(), KeyError> {
         let Some(etag) = current else {

@@ -22,6 +22,7 @@ const ALWAYS: &WriteConditions = &WriteConditions {
     if_none_match: None,
     protects_null_version: false,
     signed_request: None,
+    stamped_write: None,
 };
 
 fn create_upload(record: &mut KeyRecord) -> Result<UploadId, KeyError> {

@@ -18,6 +18,7 @@ use crate::error::{ErrorCode, Result};
 use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::query::{Query, SUBRESOURCES};
+use crate::protocol::stamps::find_replication_header;
 
 /// The signed query parameters besides `response-*` and the sub-resources.
 const SIGNED_ARGUMENTS: [&str; 2] = ["partNumber", "versionId"];
@@ -40,6 +41,10 @@ pub(super) fn verify_presigned_url(
     if super::find_signing_time(&head.headers).is_some() {
         let message = "A request cannot have both Authorization and AWSAccessKeyId.";
         return Err(ErrorCode::InvalidArgument.with_message(message));
+    }
+    if let Some(name) = find_replication_header(&head.headers) {
+        let message = format!("The header {name} is not signed.");
+        return Err(ErrorCode::AccessDenied.with_message(message));
     }
     let get_field = |name| query.get_value(name).unwrap_or_default();
     let access_key = require_access_key(claimed_key, get_field("AWSAccessKeyId"))?;

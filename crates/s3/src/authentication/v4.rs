@@ -18,6 +18,7 @@ use crate::payload::PayloadSigning;
 use crate::protocol::headers::HeaderMapExt;
 use crate::protocol::normalization::copy_query_to_headers;
 use crate::protocol::query::Query;
+use crate::protocol::stamps::REPLICATION_HEADERS;
 use crate::protocol::time::parse_date;
 
 pub(super) const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
@@ -199,7 +200,10 @@ fn parse_presigned_claim<'a>(
 fn check_signed_headers(headers: &HeaderMap, query: &Query, signed_headers: &str) -> Result<()> {
     let names = headers.keys().map(HeaderName::as_str);
     // The payload hash has its own line in the canonical request.
-    let names = names.filter(|&name| name.starts_with("x-amz-") && name != PAYLOAD_HASH_HEADER);
+    let names = names.filter(|&name| {
+        (name.starts_with("x-amz-") && name != PAYLOAD_HASH_HEADER)
+            || REPLICATION_HEADERS.contains(&name)
+    });
     let is_signed = |name| signed_headers.split(';').any(|signed| signed == name);
     // An `If-Range` that does not match would turn a presigned range into the whole object.
     let has_signed_range = query.contains("X-Amz-Signature")

@@ -17,6 +17,7 @@ use metrics::counter;
 
 use super::multipart::PartPage;
 use super::object_lock::add_lock_headers;
+use super::other_sites::add_stamp_headers;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::protocol::attributes::add_stored_headers;
 use crate::protocol::checksum::ChecksumFields;
@@ -97,6 +98,7 @@ pub async fn get_object(request: &Request) -> Result<Response> {
     }
     let replication_status = opened.replication_status.map(|status| status.get_name());
     response.set_optional_header("x-amz-replication-status", replication_status);
+    add_stamp_headers(request, opened.unique_id, &opened.stamps, &mut response);
     add_lock_headers(object.attributes.lock, &mut response);
     let range = range.unwrap_or(0..object.size);
     response.set_header(ACCEPT_RANGES, "bytes");

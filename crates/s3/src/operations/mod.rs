@@ -13,6 +13,7 @@ mod list;
 mod multipart;
 mod notification;
 pub(crate) mod object_lock;
+mod other_sites;
 mod put;
 mod replication;
 mod rules;
@@ -24,7 +25,7 @@ use std::pin::pin;
 
 use barrow_gateway::run_with_change_source;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{ChangeSource, REPLICATION_REQUEST_HEADER};
+use barrow_protocol::records::ChangeSource;
 use barrow_set_client::run_with_deadline;
 
 use crate::error::Result;
@@ -46,7 +47,7 @@ pub(crate) async fn run_operation(
     }
     let (deadline, owner_watch) = (request.get_deadline(operation), request.watch_owner());
     let (gateway, key_id) = (request.get_gateway().clone(), request.access_key.id.clone());
-    let source = match request.head.headers.contains_key(REPLICATION_REQUEST_HEADER) {
+    let source = match other_sites::authorize_replication(&request)? {
         true => ChangeSource::Replication,
         false => ChangeSource::Client,
     };
@@ -100,7 +101,8 @@ async fn call_handler(
         ListMultipartUploads => list::list_uploads(&request).await,
         PutObject => put::put_object(&request, payload).await,
         CopyObject => copy::copy_object(request).await,
-        GetObject | HeadObject => get::get_object(&request).await,
+        GetObject => get::get_object(&request).await,
+        HeadObject => other_sites::head_object(&request).await,
         GetObjectAttributes => get::get_object_attributes(&request).await,
         DeleteObject => delete::delete_object(&request).await,
         DeleteObjects => delete::delete_objects(request, payload).await,

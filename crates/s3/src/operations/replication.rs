@@ -67,8 +67,11 @@ async fn replace_rules(
     role: &str,
     rules: &[ReplicationRule],
 ) -> Result<()> {
+    let gateway = request.get_gateway();
+    let now = gateway.has_stamps().then(|| gateway.environment.get_timestamp());
     let replace = |stored: &mut DeliveryRules| {
-        (stored.replication_role, stored.replication) = (role.to_owned(), rules.to_vec());
+        stored.replication_role = role.to_owned();
+        stored.set_replication_rules(rules, now);
     };
     store_delivery_rules(request, document, replace).await
 }

@@ -6,6 +6,7 @@ use http::StatusCode;
 use crate::error::Result;
 use crate::payload::Payload;
 use crate::protocol::invocation::compute_invocation;
+use crate::protocol::stamps::parse_stamps;
 use crate::protocol::tags::{MAX_OBJECT_TAG_COUNT, Tags, format_tagging, parse_tagging};
 use crate::protocol::versions::VERSION_HEADER;
 use crate::request::Request;
@@ -32,6 +33,13 @@ pub async fn delete_tags(request: &Request) -> Result<Response> {
 /// Applies `change` to the version that the request names, or to the current object.
 pub async fn change_attributes(request: &Request, change: AttributeChange) -> Result<Response> {
     let (gateway, id) = (request.get_gateway(), request.get_version_id()?);
+    let change = match (change, parse_stamps(&request.head.headers)?) {
+        (AttributeChange::Tags(tags), Some(stamps)) => {
+            AttributeChange::StampedTags { tags, stamp: stamps.tags }
+        }
+        (AttributeChange::LegalHold(_), Some(stamps)) => AttributeChange::StampedHold(stamps.hold),
+        (change, _) => change,
+    };
     let mut response = Response::default();
     let invocation = compute_invocation(request, id);
     let signed = request.to_signed_request();

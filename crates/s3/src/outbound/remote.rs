@@ -10,16 +10,19 @@ use barrow_client::{
     Client, Credentials, Error, Method, Request, Response, StatusCode, StreamingResponse, Upload,
 };
 use barrow_config::{RemoteConfig, Secret};
-use barrow_delivery::{Remote, RemoteObject, TargetError, TargetResult, WRITE_LIFETIME};
+use barrow_delivery::{
+    ListedObject, Remote, RemoteEntry, RemoteKey, RemoteObject, RemoteWrite, TargetError,
+    TargetResult, WRITE_LIFETIME,
+};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_VERSION_HEADER,
+    AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_ORDER_HEADER, SOURCE_VERSION_HEADER, Stamps,
 };
 use barrow_set_client::ObjectStream;
 use barrow_signature::{decode_query, encode_component};
 use barrow_types::{
     Checksum, ChecksumType, Md5Digest, ObjectAttributes, ObjectInfo, ObjectKey, ObjectLock,
-    PartInfo, PartNumber, Retention,
+    PartInfo, PartNumber, Retention, Timestamp,
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -37,9 +40,14 @@ use crate::protocol::checksum::{
 };
 use crate::protocol::conditions::format_part_etag;
 use crate::protocol::document::{Element, get_choice_name, parse_choice, parse_document};
+use crate::protocol::stamps::{
+    SITE_HEADER, STAMPS_HEADER, UNIQUE_ID_HEADER, format_json, parse_stamps,
+};
 use crate::protocol::tags::{format_tagging, parse_tagging};
 use crate::protocol::time::{format_precise_date, parse_deadline};
-use crate::protocol::versions::{DATE_HEADER, LEGAL_HOLD_HEADER, MODE_HEADER, VERSION_HEADER};
+use crate::protocol::versions::{
+    DATE_HEADER, DELETE_MARKER_HEADER, LEGAL_HOLD_HEADER, MODE_HEADER, VERSION_HEADER,
+};
 use crate::protocol::xml::XmlWriter;
 
 /// A busy remote may queue a part for this long before it reads the body.
@@ -68,11 +76,50 @@ impl HttpRemote {
     }
 
     async fn send_and_record_date(&self, request: &Request) -> Result<Response, Error> {
-        let response = self.client.send(request).await?;
+        self.client.send(request).await.inspect(|response| self.record_date(response))
+    }
+
+    fn record_date(&self, response: &Response) {
         if let Some(Ok(date)) = response.get_header("date").map(httpdate::parse_http_date) {
             *self.last_date.lock() = Some((date, Instant::now()));
         }
-        Ok(response)
+    }
+
+    /// Sends HeadObject for the version `id`, or the current one. Unless the response has a status of
+    /// success, that version is absent or a delete marker.
+    async fn head_object(&self, key: &ObjectKey, id: Option<&str>) -> TargetResult<Response> {
+        let create_request = |method| {
+            let request = create_request(method, key).with_header("x-amz-checksum-mode", "ENABLED");
+            id.into_iter().fold(request, |request, id| request.with_query("versionId", id))
+        };
+        let request = create_request(Method::HEAD);
+        let response =
+            self.client.send_once(&request).and_then(StreamingResponse::read_to_end).await;
+        let response = response.map_err(|error| convert_error("HeadObject", error))?;
+        let status = response.status;
+        // The id may be that of a delete marker, or not in the remote's format.
+        let is_other_id = id.is_some()
+            && matches!(status, StatusCode::METHOD_NOT_ALLOWED | StatusCode::BAD_REQUEST);
+        let is_absent = status == StatusCode::NOT_FOUND || is_other_id;
+        // A proxy without a route answers 404 too, but has no request id.
+        if status.is_success() || (is_absent && response.get_header("x-amz-request-id").is_some()) {
+            self.record_date(&response);
+            return Ok(response);
+        }
+        // The response to a HEAD has no body that could name the cause.
+        let request = create_request(Method::GET).with_header("range", "bytes=0-0");
+        if status.is_client_error()
+            && let Err(error) = self.client.send(&request).await
+        {
+            let is_confirmed =
+                is_other_id || matches!(error.get_code(), "NoSuchKey" | "NoSuchVersion");
+            if is_absent && is_confirmed {
+                self.record_date(&response);
+                return Ok(response);
+            }
+            return Err(convert_error("HeadObject", error));
+        }
+        Err(convert_status(status, format!("HeadObject: HTTP {status}")))
     }
 
     /// Makes the remote refuse `request` after `deadline`. That is converted with the remote's own
@@ -136,36 +183,29 @@ impl Remote for HttpRemote {
         }
     }
 
-    async fn find_object(
-        &self,
-        key: &ObjectKey,
-        id: Option<&str>,
-    ) -> TargetResult<Option<RemoteObject>> {
-        let create_request = |method| {
-            let request = create_request(method, key).with_header("x-amz-checksum-mode", "ENABLED");
-            id.into_iter().fold(request, |request, id| request.with_query("versionId", id))
+    async fn find_current(&self, key: &ObjectKey) -> TargetResult<RemoteKey> {
+        let response = self.head_object(key, None).await?;
+        let get_header = |name| response.get_header(name);
+        let current = if response.status.is_success() {
+            Some(RemoteEntry::Object(parse_object(&response)?))
+        } else if get_header(DELETE_MARKER_HEADER) == Some("true") {
+            let stamps = parse_stamps(&response.headers).map_err(convert_parse_error)?;
+            let id = get_header(VERSION_HEADER).unwrap_or("null").to_owned();
+            Some(RemoteEntry::Marker { id, stamps: stamps.unwrap_or_default() })
+        } else {
+            None
         };
-        let error = match self.send_and_record_date(&create_request(Method::HEAD)).await {
-            Ok(response) => return parse_object(&response).map(Some),
-            Err(error) => error,
-        };
-        let error = match error.get_status() {
-            Some(StatusCode::NOT_FOUND) => return Ok(None),
-            // The id is that of a delete marker, or not in the remote's format.
-            Some(StatusCode::METHOD_NOT_ALLOWED | StatusCode::BAD_REQUEST) if id.is_some() => {
-                return Ok(None);
-            }
-            // The response to a HEAD has no body that could name the cause.
-            Some(status) if status.is_client_error() => {
-                let request = create_request(Method::GET).with_header("range", "bytes=0-0");
-                self.client.send(&request).await.err().unwrap_or(error)
-            }
-            _ => error,
-        };
-        Err(convert_error("HeadObject", error))
+        let unique_id = get_header(UNIQUE_ID_HEADER).and_then(|id| id.parse().ok());
+        let site = get_header(SITE_HEADER).and_then(|text| serde_json::from_str(text).ok());
+        Ok(RemoteKey { site, current, unique_id })
     }
 
-    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<(String, u64)>> {
+    async fn find_object(&self, key: &ObjectKey, id: &str) -> TargetResult<Option<RemoteObject>> {
+        let response = self.head_object(key, Some(id)).await?;
+        response.status.is_success().then(|| parse_object(&response)).transpose()
+    }
+
+    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<ListedObject>> {
         let (mut versions, mut marker) = (Vec::new(), None::<String>);
         let is_key = |text: Option<&str>| {
             let parameter = format!("key={}", text.unwrap_or_default());
@@ -192,7 +232,10 @@ impl Remote for HttpRemote {
                 }
                 let id = get_text(entry, "VersionId")?.to_owned();
                 let size = find_text(entry, "Size").filter(|_| entry.name == "Version");
-                versions.extend(size.and_then(|size| Some((id.clone(), size.parse().ok()?))));
+                if let Some(Ok(size)) = size.map(str::parse) {
+                    let etag = get_text(entry, "ETag")?.trim_matches('"').to_owned();
+                    versions.push(ListedObject { id: id.clone(), size, etag });
+                }
                 marker = Some(id);
             }
             if marker.is_none() || find_text(&page, "IsTruncated") != Some("true") {
@@ -239,7 +282,7 @@ impl Remote for HttpRemote {
         deadline: Instant,
     ) -> TargetResult<()> {
         let (operation, subresource, xml) = match *change {
-            AttributeChange::Tags(ref tags) => {
+            AttributeChange::Tags(ref tags) | AttributeChange::StampedTags { ref tags, .. } => {
                 ("PutObjectTagging", "tagging", format_tagging(tags))
             }
             AttributeChange::Retention { retention, .. } => {
@@ -248,13 +291,27 @@ impl Remote for HttpRemote {
             AttributeChange::LegalHold(is_held) => {
                 ("PutObjectLegalHold", "legal-hold", format_legal_hold(is_held))
             }
+            AttributeChange::StampedHold(ref hold) => {
+                ("PutObjectLegalHold", "legal-hold", format_legal_hold(hold.is_held()))
+            }
         };
         let mut request = create_request(Method::PUT, key)
             .with_query(subresource, "")
             .with_query("versionId", id);
-        if let AttributeChange::Retention { bypasses_governance: true, .. } = change {
-            request = request.with_header("x-amz-bypass-governance-retention", "true");
-        }
+        let add_stamps =
+            |request: Request, stamps| request.with_header(STAMPS_HEADER, format_json(&stamps));
+        request = match change {
+            AttributeChange::Retention { bypasses_governance: true, .. } => {
+                request.with_header("x-amz-bypass-governance-retention", "true")
+            }
+            &AttributeChange::StampedTags { stamp, .. } => {
+                add_stamps(request, Stamps { tags: stamp, ..Stamps::default() })
+            }
+            AttributeChange::StampedHold(hold) => {
+                add_stamps(request, Stamps { hold: hold.clone(), ..Stamps::default() })
+            }
+            _ => request,
+        };
         let document = xml.finish();
         let request =
             request.with_header("content-md5", BASE64_STANDARD.encode(Md5::digest(&document)));
@@ -266,16 +323,12 @@ impl Remote for HttpRemote {
         &self,
         key: &ObjectKey,
         object: &ObjectInfo,
-        replaced: Option<&RemoteObject>,
+        write: RemoteWrite<'_>,
         body: ObjectStream,
         deadline: Instant,
     ) -> TargetResult<()> {
         let request = add_attributes(create_request(Method::PUT, key), &object.attributes);
-        let request = self.add_deadline(request, deadline)?;
-        let request = match replaced {
-            Some(replaced) => request.with_header("if-match", format!("\"{}\"", replaced.etag)),
-            None => request.with_header("if-none-match", "*"),
-        };
+        let request = self.add_deadline(add_condition(request, write), deadline)?;
         let checksum = object.checksum.as_ref().map(|(_, checksum)| checksum);
         self.send_body("PutObject", request, (object.size, object.etag.md5, checksum), body).await
     }
@@ -283,11 +336,10 @@ impl Remote for HttpRemote {
     async fn add_delete_marker(
         &self,
         key: &ObjectKey,
-        replaced: &RemoteObject,
+        write: RemoteWrite<'_>,
         deadline: Instant,
     ) -> TargetResult<()> {
-        let request = create_request(Method::DELETE, key)
-            .with_header("if-match", format!("\"{}\"", replaced.etag));
+        let request = add_condition(create_request(Method::DELETE, key), write);
         self.send_request("DeleteObject", &self.add_deadline(request, deadline)?).await.map(drop)
     }
 
@@ -339,6 +391,7 @@ impl Remote for HttpRemote {
         upload_id: &str,
         object: &ObjectInfo,
         parts: &[PartInfo],
+        write: RemoteWrite<'_>,
     ) -> TargetResult<()> {
         let mut xml = XmlWriter::new("CompleteMultipartUpload");
         for part in parts {
@@ -348,7 +401,8 @@ impl Remote for HttpRemote {
                 ChecksumFields::from_part(part.checksum.as_ref()).add_elements(xml);
             });
         }
-        let mut request = create_request(Method::POST, key).with_query("uploadId", upload_id);
+        let request = create_request(Method::POST, key).with_query("uploadId", upload_id);
+        let mut request = add_condition(request, write);
         // MinIO computes no checksum of empty parts, and would refuse any.
         if let Some((checksum_type @ ChecksumType::FullObject, checksum)) = &object.checksum
             && object.size > 0
@@ -373,6 +427,20 @@ impl Remote for HttpRemote {
 fn create_request(method: Method, key: &ObjectKey) -> Request {
     Request::for_object(method, &key.bucket, &key.key)
         .with_header(REPLICATION_REQUEST_HEADER, "true")
+}
+
+fn add_condition(request: Request, RemoteWrite { observed, stamps }: RemoteWrite) -> Request {
+    match (observed.site, observed.find_object()) {
+        (Some(_), _) => {
+            let request = request.with_header(STAMPS_HEADER, format_json(stamps));
+            observed
+                .unique_id
+                .into_iter()
+                .fold(request, |it, id| it.with_header(UNIQUE_ID_HEADER, id))
+        }
+        (None, Some(current)) => request.with_header("if-match", format!("\"{}\"", current.etag)),
+        (None, None) => request.with_header("if-none-match", "*"),
+    }
 }
 
 fn add_checksum(request: Request, checksum: Option<&Checksum>) -> Request {
@@ -422,12 +490,22 @@ fn parse_object(response: &Response) -> TargetResult<RemoteObject> {
     });
     let mode = get_header(MODE_HEADER).and_then(|text| parse_choice(MODE_HEADER, text, MODES).ok());
     let retention = mode.zip(get_header(DATE_HEADER).and_then(parse_deadline));
+    let source_id = get_header(SOURCE_VERSION_HEADER).map(str::to_owned);
+    // The copies of a `null` version name it by its unique id.
+    let id = get_header(UNIQUE_ID_HEADER).filter(|_| source_id.is_none());
+    let order = get_header(SOURCE_ORDER_HEADER).filter(|_| source_id.is_some());
+    let stamps =
+        Stamps { order: order.and_then(|it| it.parse().ok()).unwrap_or(0), ..Stamps::default() };
+    let stamps = parse_stamps(&response.headers).map_err(convert_parse_error)?.unwrap_or(stamps);
+    let modified = get_header("last-modified").and_then(|it| httpdate::parse_http_date(it).ok());
     Ok(RemoteObject {
-        id: get_header(VERSION_HEADER).unwrap_or("null").to_owned(),
+        id: id.or(get_header(VERSION_HEADER)).unwrap_or("null").to_owned(),
+        stamps: Some(stamps).filter(Stamps::is_plausible).unwrap_or_default(),
+        modified: modified.map(Timestamp::from_system_time).unwrap_or_default(),
         size,
         etag: etag.trim_matches('"').to_owned(),
         checksums: checksums.collect(),
-        source_id: get_header(SOURCE_VERSION_HEADER).map(str::to_owned),
+        source_id,
         has_tags: get_header("x-amz-tagging-count").is_some_and(|count| count != "0"),
         lock: ObjectLock {
             retention: retention.map(|(mode, until)| Retention { mode, until }),
@@ -452,6 +530,8 @@ fn convert_error(operation: &str, error: Error) -> TargetError {
     let message = format!("{operation}: {error}");
     match (error.get_code(), error.get_status()) {
         ("NoSuchUpload", _) => TargetError::NoSuchUpload,
+        // An absent object fails `If-Match` with this code.
+        ("PreconditionFailed" | "NoSuchKey", _) => TargetError::Outdated(message),
         (code, _) if code.starts_with("SlowDown") => TargetError::Throttled(message),
         (_, Some(status)) => convert_status(status, message),
         (_, None) => TargetError::Failed(message),

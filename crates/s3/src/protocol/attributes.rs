@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use barrow_protocol::records::{
-    REPLICATION_REQUEST_HEADER, SOURCE_DATE_HEADER, SOURCE_VERSION_HEADER,
+    REPLICATION_REQUEST_HEADER, SOURCE_DATE_HEADER, SOURCE_ORDER_HEADER, SOURCE_VERSION_HEADER,
 };
 use barrow_types::{ObjectAttributes, ObjectLock};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -27,7 +27,8 @@ pub const CONTENT_HEADERS: [&str; 6] = [
     "expires",
 ];
 /// They make a version a replica. A tool that copies them to a new object must not.
-pub const REPLICA_HEADERS: [&str; 2] = [SOURCE_VERSION_HEADER, SOURCE_DATE_HEADER];
+pub const REPLICA_HEADERS: [&str; 3] =
+    [SOURCE_VERSION_HEADER, SOURCE_DATE_HEADER, SOURCE_ORDER_HEADER];
 /// The limit on the value of each of those. They do not count toward the other limits.
 const MAX_REPLICA_HEADER_SIZE: usize = 64;
 const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";

@@ -51,6 +51,7 @@ pub fn parse_write_conditions(headers: &HeaderMap) -> Result<WriteConditions> {
     Ok(WriteConditions {
         if_match: headers.get_text("if-match")?.map(parse_etag_pattern),
         if_none_match: headers.get_text("if-none-match")?.map(parse_weak_etag_pattern),
+        stamped_write: super::stamps::parse_stamped_write(headers)?,
         ..WriteConditions::default()
     })
 }

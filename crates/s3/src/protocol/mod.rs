@@ -12,6 +12,7 @@ pub mod normalization;
 pub mod part_list;
 pub mod query;
 pub mod range;
+pub mod stamps;
 pub mod tags;
 pub mod target;
 pub mod time;

@@ -122,7 +122,9 @@ pub async fn change_setting(
                     settings.change_delivery_rules(|it| it.notifications = rules)?
                 }
                 Setting::Replication(rules) => {
-                    settings.change_delivery_rules(|it| it.replication = rules)?
+                    let gateway = &connection.node.gateway;
+                    let now = gateway.has_stamps().then(|| gateway.environment.get_timestamp());
+                    settings.change_delivery_rules(|it| it.set_replication_rules(&rules, now))?
                 }
             }
             Ok(())

@@ -1,15 +1,16 @@
-//! A write of replication reaches the remote after its connection has broken.
+//! A write of replication reaches the remote late: after its connection has broken, or a clock has jumped.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use barrow_protocol::records::{DeleteRequest, ReplicationRule};
-use barrow_types::{NodeId, VersionId};
+use barrow_types::{NodeId, ObjectLock, Retention, RetentionMode, VersionId};
 use tokio::time::sleep;
 
-use super::{ONE_SET, run_test};
+use super::{DAY_MS, ONE_SET, run_test};
 use crate::client::send_request_to;
 use crate::operations::delivery::{change_delivery_rules, create_rule};
+use crate::operations::put::send_object;
 use crate::operations::settings::Setting;
 use crate::wait::wait_until;
 use crate::workload::Workload;
@@ -84,4 +85,31 @@ fn marker_that_arrives_after_its_retry_hides_no_later_version() -> Result<()> {
 #[test]
 fn marker_in_flight_hides_no_later_version_after_the_deletion_of_all_pending_ones() -> Result<()> {
     run_with_late_marker(2, Duration::from_secs(5), true)
+}
+
+#[test]
+fn clocks_that_are_ahead_drop_no_retention_of_a_copy() -> Result<()> {
+    run_test(3, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0]);
+        workload.enable_object_lock().await?;
+        let setting = Setting::Replication(vec![create_rule(workload, &key.bucket)]);
+        change_delivery_rules(workload, &key.bucket, setting)
+            .await?
+            .context("the rule was not stored")?;
+        world.targets.set_failure_rate(1.0);
+        let until = world.get_timestamp().add_duration(Duration::from_hours(24));
+        let retention = Some(Retention { mode: RetentionMode::Compliance, until });
+        send_object(workload, key, ObjectLock { retention, legal_hold: None }, None)
+            .await?
+            .context("PutObject failed")?;
+        for &node in &world.nodes {
+            world.get_endpoint(node).process.set_clock_offset(2 * DAY_MS);
+        }
+        world.targets.set_failure_rate(0.0);
+        workload.wait_for_copies().await?;
+        let state = world.targets.lock_state();
+        let copy = state.versions[&key.name][0].object.as_ref().context("the copy is a marker")?;
+        ensure!(copy.attributes.lock.retention == retention, "the copy is {copy:?}");
+        Ok(())
+    })
 }

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use barrow_delivery::{
-    Remote, RemoteObject, RemoteTarget, TargetError, TargetResult, Targets, Transfers, Webhook,
-    WebhookTarget,
+    ListedObject, Remote, RemoteEntry, RemoteKey, RemoteObject, RemoteTarget, RemoteWrite,
+    TargetError, TargetResult, Targets, Transfers, Webhook, WebhookTarget,
 };
-use barrow_protocol::records::{AttributeChange, Event, SOURCE_VERSION_HEADER};
+use barrow_protocol::records::{
+    AttributeChange, Event, SOURCE_ORDER_HEADER, SOURCE_VERSION_HEADER, Stamps,
+};
 use barrow_set_client::ObjectStream;
 use barrow_types::{Md5Digest, ObjectInfo, ObjectKey, PartInfo, PartNumber};
 use futures::TryStreamExt;
@@ -57,9 +59,11 @@ impl TargetState {
     fn find_object(&self, key: &ObjectKey, id: Option<&str>) -> Option<RemoteObject> {
         let versions = self.versions.get(key)?;
         let index = id.map_or(versions.len().checked_sub(1), |id| id.parse().ok())?;
-        let ObjectInfo { size, etag, checksum, attributes, .. } =
+        let ObjectInfo { size, etag, checksum, attributes, modified, .. } =
             versions.get(index)?.object.as_ref()?;
         let source_id = attributes.headers.get(SOURCE_VERSION_HEADER);
+        let order = attributes.headers.get(SOURCE_ORDER_HEADER);
+        let order = order.and_then(|it| str::from_utf8(it).ok()?.parse().ok()).unwrap_or(0);
         Some(RemoteObject {
             id: index.to_string(),
             size: *size,
@@ -68,7 +72,17 @@ impl TargetState {
             source_id: source_id.map(|id| String::from_utf8_lossy(id).into_owned()),
             has_tags: !attributes.tags.is_empty(),
             lock: attributes.lock,
+            modified: *modified,
+            stamps: Stamps { order, ..Stamps::default() },
         })
+    }
+
+    /// `etag` is that of the object which the writer has seen.
+    fn check_condition(&self, key: &ObjectKey, etag: Option<String>) -> TargetResult<()> {
+        match self.find_object(key, None).map(|current| current.etag) == etag {
+            true => Ok(()),
+            false => Err(TargetError::Outdated("PreconditionFailed".into())),
+        }
     }
 
     fn get_object_mut(&mut self, key: &ObjectKey, id: &str) -> &mut ObjectInfo {
@@ -229,22 +243,29 @@ impl Remote for SimulatedTargets {
         self.send_request(|_| Ok(true)).await
     }
 
-    async fn find_object(
-        &self,
-        key: &ObjectKey,
-        id: Option<&str>,
-    ) -> TargetResult<Option<RemoteObject>> {
-        let (key, id) = (key.clone(), id.map(str::to_owned));
-        self.send_request(move |state| Ok(state.find_object(&key, id.as_deref()))).await
+    async fn find_current(&self, key: &ObjectKey) -> TargetResult<RemoteKey> {
+        let key = key.clone();
+        self.send_request(move |state| {
+            let current = state.find_object(&key, None).map(RemoteEntry::Object);
+            Ok(RemoteKey { current, ..RemoteKey::default() })
+        })
+        .await
     }
 
-    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<(String, u64)>> {
+    async fn find_object(&self, key: &ObjectKey, id: &str) -> TargetResult<Option<RemoteObject>> {
+        let (key, id) = (key.clone(), id.to_owned());
+        self.send_request(move |state| Ok(state.find_object(&key, Some(&id)))).await
+    }
+
+    async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<ListedObject>> {
         let key = key.clone();
         self.send_request(move |state| {
             let versions = state.versions.get(&key).into_iter().flatten().enumerate();
-            Ok(versions
-                .filter_map(|(index, it)| Some((index.to_string(), it.object.as_ref()?.size)))
-                .collect())
+            let describe = |(index, version): (usize, &RemoteVersion)| {
+                let ObjectInfo { size, etag, .. } = version.object.as_ref()?;
+                Some(ListedObject { id: index.to_string(), size: *size, etag: etag.to_string() })
+            };
+            Ok(Vec::from_iter(versions.filter_map(describe)).into_iter().rev().collect())
         })
         .await
     }
@@ -280,6 +301,7 @@ impl Remote for SimulatedTargets {
                     attributes.lock.retention = retention
                 }
                 AttributeChange::LegalHold(is_held) => attributes.lock.legal_hold = Some(is_held),
+                stamped => panic!("a plain remote gets {stamped:?}"),
             }
             Ok(())
         })
@@ -290,16 +312,15 @@ impl Remote for SimulatedTargets {
         &self,
         key: &ObjectKey,
         object: &ObjectInfo,
-        replaced: Option<&RemoteObject>,
+        write: RemoteWrite<'_>,
         body: ObjectStream,
         deadline: Instant,
     ) -> TargetResult<()> {
         receive_body(body, object.etag.md5).await?;
-        let (key, etag, object) = (key.clone(), replaced.map(|it| it.etag.clone()), object.clone());
+        let (key, etag, object) =
+            (key.clone(), write.observed.find_object().map(|it| it.etag.clone()), object.clone());
         self.send_write(deadline, move |state| {
-            if state.find_object(&key, None).map(|current| current.etag) != etag {
-                return Err(TargetError::Failed("PreconditionFailed".into()));
-            }
+            state.check_condition(&key, etag)?;
             state.add_version(key, Some(object));
             Ok(())
         })
@@ -309,7 +330,7 @@ impl Remote for SimulatedTargets {
     async fn add_delete_marker(
         &self,
         key: &ObjectKey,
-        _: &RemoteObject,
+        _: RemoteWrite<'_>,
         deadline: Instant,
     ) -> TargetResult<()> {
         let key = key.clone();
@@ -363,9 +384,12 @@ impl Remote for SimulatedTargets {
         upload_id: &str,
         _: &ObjectInfo,
         _: &[PartInfo],
+        write: RemoteWrite<'_>,
     ) -> TargetResult<()> {
+        let etag = write.observed.find_object().map(|current| current.etag.clone());
         let (key, id) = (key.clone(), upload_id.to_owned());
         self.send_with_min_failure_rate(MULTIPART_FAILURE_RATE, move |state| {
+            state.check_condition(&key, etag)?;
             let (mut object, parts) =
                 state.get_upload(&id).take().ok_or(TargetError::NoSuchUpload)?;
             object.etag.md5 = Md5::digest(Vec::from_iter(parts.into_values().flatten())).into();

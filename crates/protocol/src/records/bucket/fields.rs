@@ -7,7 +7,7 @@ use barrow_types::optional_fields::{OptionalFields, TaggedValues};
 use serde::Deserialize;
 
 use super::{BucketChange, BucketRecord, PendingChange};
-use crate::records::delivery::DeliveryRules;
+use crate::records::delivery::{DeliveryRules, Epochs};
 use crate::records::order::SigningOrder;
 
 barrow_types::optional_fields! {
@@ -18,6 +18,9 @@ barrow_types::optional_fields! {
         10 => delivery: Option<Arc<DeliveryRules>>,
         /// The same for the settings of the pending change.
         11 => pending_delivery: Option<Arc<DeliveryRules>>,
+        /// Of `delivery`, which has them in memory.
+        12 => epochs: Epochs,
+        13 => pending_epochs: Epochs,
         /// It outlives the bucket. `None` until the first ordered change in cluster version 5.
         20 => pub(super) signing_order: Option<SigningOrder>,
         /// It ends with its bucket.
@@ -32,7 +35,10 @@ impl OptionalFields for BucketRecord {
             Some(BucketChange::Settings(settings)) => settings.delivery.clone(),
             _ => None,
         };
-        BucketFields { delivery, pending_delivery, ..self.optional.clone() }.to_tagged_values()
+        let [epochs, pending_epochs] = [&delivery, &pending_delivery]
+            .map(|rules| rules.as_ref().map(|it| it.epochs.clone()).unwrap_or_default());
+        BucketFields { delivery, pending_delivery, epochs, pending_epochs, ..self.optional.clone() }
+            .to_tagged_values()
     }
 
     fn set_tagged_values(
@@ -41,6 +47,13 @@ impl OptionalFields for BucketRecord {
         values: &TaggedValues,
     ) -> Result<(), DecodeError> {
         self.optional.set_tagged_values(format, values)?;
+        let BucketFields { delivery, pending_delivery, epochs, pending_epochs, .. } =
+            &mut self.optional;
+        for (rules, epochs) in [(delivery, epochs), (pending_delivery, pending_epochs)] {
+            if let Some(rules) = rules {
+                Arc::make_mut(rules).epochs = std::mem::take(epochs);
+            }
+        }
         if let Some(bucket) = &mut self.bucket {
             bucket.settings.delivery = self.optional.delivery.take();
         }

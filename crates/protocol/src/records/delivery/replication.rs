@@ -12,12 +12,15 @@ use barrow_types::{NodeId, ObjectInfo, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::DeliveryRules;
 use crate::records::version::{Version, VersionLabel};
 
 /// The stored header in which a replica has the id of the version that was first written.
 pub const SOURCE_VERSION_HEADER: &str = "x-amz-meta-barrow-source-version";
 /// The stored header in which a replica has the date of that version.
 pub const SOURCE_DATE_HEADER: &str = "x-amz-meta-barrow-source-date";
+/// The header in which a copy at a plain remote has its raised [`Stamps::order`](super::Stamps::order).
+pub const SOURCE_ORDER_HEADER: &str = "x-amz-meta-barrow-source-order";
 /// Marks a request as [`ChangeSource::Replication`](super::ChangeSource::Replication).
 pub const REPLICATION_REQUEST_HEADER: &str = "x-barrow-replication";
 
@@ -83,32 +86,46 @@ pub fn select_destinations<'a>(
 pub struct ExistingSelection<'a> {
     pub destination: &'a Destination,
     rules: Vec<&'a ReplicationRule>,
+    epoch: u64,
 }
 
 impl<'a> ExistingSelection<'a> {
     /// Returns one selection for each destination that has such rules.
-    pub fn list_selections(rules: &'a [ReplicationRule], key: &str) -> Vec<Self> {
+    pub fn list_selections(delivery: Option<&'a DeliveryRules>, key: &str) -> Vec<Self> {
+        let Some(delivery) = delivery else { return Vec::new() };
         let mut by_destination = BTreeMap::<_, Vec<_>>::new();
-        for rule in rules {
+        for rule in &delivery.replication {
             if rule.applies_to_existing_versions() && key.starts_with(&rule.prefix) {
                 by_destination.entry(&rule.destination).or_default().push(rule);
             }
         }
-        by_destination.into_iter().map(|(destination, rules)| Self { destination, rules }).collect()
+        let create_selection = |(destination, rules)| Self {
+            destination,
+            rules,
+            epoch: delivery.get_epoch(destination),
+        };
+        by_destination.into_iter().map(create_selection).collect()
     }
 
     /// A noncurrent delete marker is never selected, because its copy would hide a later version. Nor
     /// is that of a lifecycle rule.
     pub fn selects_version(&self, key: &str, version: &Version) -> bool {
         let object = version.object.as_ref();
-        let is_expiry = version.label.upload.nonce & VersionLabel::EXPIRY_FLAG != 0;
-        (object.is_some() || (version.replaced.is_none() && !is_expiry))
+        (object.is_some() || (version.replaced.is_none() && !version.is_expiry_marker()))
             && !select_destinations(self.rules.iter().copied(), key, object).is_empty()
+    }
+
+    /// Returns whether `version` is selected, and has not been queued in this epoch.
+    pub fn needs_version(&self, key: &str, version: &Version) -> bool {
+        let state = version.copies.get(self.destination).map(|state| state.details);
+        state.is_none_or(|it| it.is_cancelled || it.epoch != self.epoch)
+            && self.selects_version(key, version)
     }
 
     pub(crate) fn compute_digest(&self) -> u64 {
         let digest: [u8; 32] = Sha256::digest(encode_value(&self.rules)).into();
-        u64::from_be_bytes(digest.as_chunks().0[0])
+        // Rules without an epoch keep the digest of release 0.5.0, so that an upgrade scans nothing.
+        u64::from_be_bytes(digest.as_chunks().0[0]) ^ self.epoch
     }
 }
 
@@ -132,6 +149,69 @@ pub struct CopyState {
     pub remote_id: Option<String>,
     /// `None` once the copy and its attributes have been read back.
     pub pending: Option<PendingCopy>,
+    /// The record that holds the version stores this in an optional field.
+    #[serde(skip)]
+    pub details: CopyDetails,
+}
+
+impl CopyState {
+    /// Returns whether the destination has the version, or is to get it.
+    pub fn is_active(&self) -> bool {
+        self.remote_id.is_some() || !self.details.is_cancelled
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopyDetails {
+    /// [`DeliveryRules::get_epoch`] when the version was first queued, or last queued for a repair.
+    pub epoch: u64,
+    /// It outlasts a cancellation.
+    pub work: CopyWork,
+    /// Whether the version was pending when the destination lost its rules.
+    pub is_cancelled: bool,
+}
+
+/// What has changed since a copy was last verified. A plain remote has no stamps to compare, so only
+/// this keeps a worker from undoing what that remote's own clients have done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopyWork {
+    pub sends_tags: bool,
+    /// Only this releases a hold at a plain remote.
+    pub sends_hold: bool,
+    pub sends_retention: bool,
+    /// The version has become current again, and so also replaces a delete marker without a stamp.
+    pub restores: bool,
+    /// A scan or an operator asks for whatever the copy lacks.
+    pub repairs: bool,
+}
+
+impl CopyWork {
+    pub const REPAIR: Self = Self {
+        sends_tags: false,
+        sends_hold: false,
+        sends_retention: false,
+        restores: false,
+        repairs: true,
+    };
+
+    pub fn merge_work(self, other: Self) -> Self {
+        Self {
+            sends_tags: self.sends_tags || other.sends_tags,
+            sends_hold: self.sends_hold || other.sends_hold,
+            sends_retention: self.sends_retention || other.sends_retention,
+            restores: self.restores || other.restores,
+            repairs: self.repairs || other.repairs,
+        }
+    }
+
+    /// Returns the reason by which release 0.5.0 asks for this work.
+    pub(crate) fn to_reason(self) -> CopyReason {
+        match self {
+            Self { restores: true, .. } => CopyReason::Reordering,
+            _ if self == Self::default() => CopyReason::Replica,
+            _ => CopyReason::Comparison,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -141,10 +221,11 @@ pub struct PendingCopy {
     pub reason: CopyReason,
 }
 
-/// Why a version is pending. A later variant includes the work of the earlier ones.
+/// Why a version is pending. A later variant includes the work of the earlier ones. The last two occur
+/// only before cluster version 6, which records [`CopyWork`] instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum CopyReason {
-    /// The version has arrived by replication. If the destination has it, its attributes stay.
+    /// The destination may have the version, for example because it has sent it.
     Replica,
     /// The version is new, so the destination cannot have it before the first attempt.
     Publication,
@@ -209,6 +290,31 @@ impl Version {
         self.copies.get(destination)?.pending
     }
 
+    /// Returns the work for `destination`, including what the reason of release 0.5.0 stands for. That
+    /// release has not recorded which attribute has changed.
+    pub fn get_copy_work(&self, destination: &Destination) -> CopyWork {
+        let Some(state) = self.copies.get(destination) else { return CopyWork::default() };
+        let reason = state.pending.map_or(CopyReason::Replica, |pending| pending.reason);
+        let repairs = reason >= CopyReason::Comparison;
+        let is_released =
+            self.object.as_ref().is_some_and(|it| it.attributes.lock.legal_hold == Some(false));
+        state.details.work.merge_work(CopyWork {
+            sends_hold: repairs && is_released,
+            restores: reason == CopyReason::Reordering,
+            repairs,
+            ..CopyWork::default()
+        })
+    }
+
+    pub fn has_active_copy(&self, destination: &Destination) -> bool {
+        self.copies.get(destination).is_some_and(CopyState::is_active)
+    }
+
+    /// Returns whether this is a delete marker that a lifecycle rule has added.
+    pub fn is_expiry_marker(&self) -> bool {
+        self.object.is_none() && self.label.upload.nonce & VersionLabel::EXPIRY_FLAG != 0
+    }
+
     pub fn has_pending_copy(&self) -> bool {
         self.copies.values().any(|state| state.pending.is_some())
     }
@@ -230,8 +336,10 @@ impl Version {
     /// A replica whose only destination has the original stays [`ReplicationStatus::Replica`].
     pub fn find_replication_status(&self) -> Option<ReplicationStatus> {
         let source_id = self.find_source_id();
-        let is_copy =
-            |state: &CopyState| source_id.is_none() || state.remote_id.as_deref() != source_id;
+        let is_copy = |state: &CopyState| {
+            !state.details.is_cancelled
+                && (source_id.is_none() || state.remote_id.as_deref() != source_id)
+        };
         if self.has_pending_copy() {
             Some(ReplicationStatus::Pending)
         } else if self.copies.values().any(is_copy) {

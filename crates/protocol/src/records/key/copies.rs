@@ -7,8 +7,8 @@ use barrow_types::{NodeId, Timestamp, VersionId, mark_rare_branch};
 
 use super::{KeyError, KeyRecord, NoncurrentView};
 use crate::records::delivery::{
-    ChangeSource, CopyQueue, CopyReason, CopyState, Destination, EventKind, ExistingScan,
-    ExistingSelection, PendingCopy, QueueClaim, RemoteUpload, select_destinations,
+    ChangeSource, CopyDetails, CopyQueue, CopyReason, CopyState, CopyWork, Destination, EventKind,
+    ExistingScan, ExistingSelection, PendingCopy, QueueClaim, RemoteUpload, select_destinations,
 };
 use crate::records::version::{Version, WritePolicy};
 
@@ -19,6 +19,8 @@ pub enum CopyOutcome {
     Verified { remote_id: Option<String> },
     /// The destination has the version, but reading it back has failed or shown a difference.
     Unverified { remote_id: String },
+    /// A client of the destination has released the version's hold there. Only a new hold replaces that.
+    HoldReleased { remote_id: String },
     /// No rule of the bucket names the destination any longer.
     Cancelled,
 }
@@ -37,19 +39,29 @@ pub struct CopyResult {
 }
 
 impl CopyResult {
-    /// Returns whether this is a new copy of `version`, which was queued later than its publication.
-    fn is_late_copy(&self, version: &Version, destination: &Destination) -> bool {
-        let (CopyOutcome::Verified { remote_id: Some(id) }
-        | CopyOutcome::Unverified { remote_id: id }) = &self.outcome
-        else {
-            return false;
-        };
-        version.find_source_id() != Some(id)
-            && version.copies.get(destination).is_some_and(|state| {
-                state.remote_id.as_ref() != Some(id)
-                    && state.pending.is_some_and(|it| it.reason >= CopyReason::Comparison)
-            })
+    fn find_remote_id(&self) -> Option<&str> {
+        match &self.outcome {
+            CopyOutcome::Verified { remote_id } => remote_id.as_deref(),
+            CopyOutcome::Unverified { remote_id } | CopyOutcome::HoldReleased { remote_id } => {
+                Some(remote_id)
+            }
+            CopyOutcome::Cancelled => None,
+        }
     }
+
+    /// Returns whether a repair has made a new copy of `version`.
+    fn is_late_copy(&self, version: &Version, destination: &Destination) -> bool {
+        let (work, id) = (version.get_copy_work(destination), self.find_remote_id());
+        let recorded_id = version.copies.get(destination).and_then(|it| it.remote_id.as_deref());
+        work.repairs && id.is_some() && id != version.find_source_id() && id != recorded_id
+    }
+}
+
+/// The stamps at a destination that a repaired version must exceed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Repair {
+    pub order_above: Option<u64>,
+    pub tags_above: Option<u64>,
 }
 
 /// The transitions that workers and operators request.
@@ -81,7 +93,6 @@ impl KeyRecord {
         let queue = self.optional.copy_queues.get_mut(destination);
         let Some(queue) = queue.filter(|queue| queue.claim == Some(claim)) else { return false };
         queue.upload = upload;
-        self.remove_finished_queue(destination, Some(claim));
         true
     }
 
@@ -103,7 +114,14 @@ impl KeyRecord {
                 (queue.version_count, queue.bytes) = (0, 0);
             }
         }
-        self.remove_finished_queue(destination, previous.claim);
+    }
+
+    /// Removes the empty queue. Its worker has read `previous`, and then found that the right version is
+    /// current at the destination.
+    pub fn finish_copy_queue(&mut self, destination: &Destination, previous: &CopyQueue) {
+        if self.find_copy_queue(destination) == Some(previous) && is_queue_empty(previous) {
+            self.optional.copy_queues.remove(destination);
+        }
     }
 
     /// The result of any worker counts, because it describes what the destination has.
@@ -116,9 +134,7 @@ impl KeyRecord {
     ) -> Result<(), KeyError> {
         let version = self.find_version(Some(result.version), view)?;
         if result.is_remote_current {
-            let is_late_copy =
-                version.as_ref().is_some_and(|it| result.is_late_copy(it, destination));
-            self.restore_remote_order(destination, result.version, is_late_copy, policy);
+            self.queue_covered_version(destination, result, version.as_ref(), policy);
         }
         if let Some(queue) = self.optional.copy_queues.get_mut(destination) {
             queue.upload.take_if(|upload| upload.version == result.version);
@@ -126,22 +142,35 @@ impl KeyRecord {
         if let Some(version) = version {
             self.apply_outcome(version, destination, result, policy);
         }
-        self.remove_finished_queue(destination, Some(result.claim));
+        // The worker has checked the destination's order only if this is the current version.
+        if self.current.is_some_and(|label| label.get_unique_id() == result.version) {
+            self.remove_finished_queue(destination, Some(result.claim));
+        }
         Ok(())
     }
 
-    /// Queues the version `id` for `destination`, if it exists. A worker then compares it with its
-    /// copy, and sends what is missing.
+    /// Queues the version `id` for `destination`, if it exists. With `repair`, a worker then sends
+    /// whatever its copy lacks. Without, it only checks which version is current there.
     pub fn requeue_version(
         &mut self,
         id: VersionId,
         destination: &Destination,
-        reason: CopyReason,
+        repair: Option<Repair>,
         policy: &WritePolicy,
         view: &NoncurrentView,
     ) -> Result<(), KeyError> {
         if let Some(mut version) = self.find_version(Some(id), view)? {
-            self.queue_version(&mut version, destination, reason, policy);
+            let Repair { order_above, tags_above } = repair.unwrap_or_default();
+            let (repairs, restores) = (repair.is_some(), order_above.is_some());
+            if let Some(stamp) = order_above.filter(|_| policy.delivery.has_stamps) {
+                self.raise_order(&mut version, stamp);
+            }
+            if let Some(stamp) = tags_above.filter(|_| policy.delivery.has_stamps) {
+                let previous = stamp.max(version.stamps.tags);
+                version.stamps.tags = policy.delivery.site.issue_stamp(previous, policy.now);
+            }
+            let work = CopyWork { repairs, restores, ..CopyWork::default() };
+            self.queue_version(&mut version, destination, work, policy);
             self.store_changed_version(version, false);
         }
         Ok(())
@@ -170,10 +199,8 @@ impl KeyRecord {
             let running =
                 scan.filter(|it| it.rules_digest == rules_digest).and_then(|it| it.number);
             number = Some(running.unwrap_or_else(|| self.issue_outbox_number(policy.now)));
-        } else if !version.copies.contains_key(destination)
-            && selection.selects_version(&self.key.key, &version)
-        {
-            self.queue_version(&mut version, destination, CopyReason::Comparison, policy);
+        } else if selection.needs_version(&self.key.key, &version) {
+            self.queue_version(&mut version, destination, CopyWork::REPAIR, policy);
             self.store_changed_version(version, false);
         }
         self.optional
@@ -197,30 +224,59 @@ impl KeyRecord {
         result: &CopyResult,
         policy: &WritePolicy,
     ) {
-        let previous = version.clone();
+        let (previous, work) = (version.clone(), version.get_copy_work(destination));
+        let is_held = version.get_hold_stamps().is_held();
         let Some(state) = version.copies.get_mut(destination) else { return };
         let is_latest_request = state.pending.is_some_and(|it| it.number == result.number);
         match &result.outcome {
-            CopyOutcome::Cancelled if is_latest_request => {
-                version.copies.remove(destination);
+            // The rules may have returned since the worker has read them.
+            CopyOutcome::Cancelled
+                if is_latest_request && !policy.delivery.has_destination(destination) =>
+            {
+                state.details = CopyDetails { work, is_cancelled: true, ..state.details };
+                state.pending = None;
+                if !policy.delivery.has_stamps {
+                    version.copies.remove(destination);
+                }
                 self.optional.existing_scans.remove(destination);
                 self.subtract_version(&version, destination);
             }
-            CopyOutcome::Cancelled => {}
+            CopyOutcome::Cancelled if state.pending.is_none() => {}
+            CopyOutcome::Cancelled => {
+                self.queue_version(&mut version, destination, CopyWork::default(), policy);
+            }
             CopyOutcome::Verified { remote_id } if is_latest_request => {
-                *state = CopyState { remote_id: remote_id.clone(), pending: None };
+                let details = CopyDetails { epoch: state.details.epoch, ..CopyDetails::default() };
+                *state = CopyState { remote_id: remote_id.clone(), pending: None, details };
                 self.subtract_version(&version, destination);
                 self.add_event(EventKind::ReplicationCompleted, &version, policy);
             }
             CopyOutcome::Unverified { remote_id } if is_latest_request => {
                 state.remote_id = Some(remote_id.clone());
             }
+            CopyOutcome::HoldReleased { remote_id }
+                if is_latest_request && is_held && policy.delivery.has_stamps =>
+            {
+                state.remote_id = Some(remote_id.clone());
+                version.stamps.hold = version.get_hold_stamps();
+                version.stamps.hold.add_hold(policy.delivery.site, policy.now);
+                let work = CopyWork { sends_hold: true, ..CopyWork::default() };
+                self.queue_changed_version(&mut version, Some(work), policy);
+            }
             // The worker may have overwritten the attributes that another one has verified.
             CopyOutcome::Verified { remote_id: Some(id) }
-            | CopyOutcome::Unverified { remote_id: id } => {
+            | CopyOutcome::Unverified { remote_id: id }
+            | CopyOutcome::HoldReleased { remote_id: id } => {
                 mark_rare_branch!("a version changes while it is copied");
-                state.remote_id = Some(id.clone());
-                self.queue_version(&mut version, destination, CopyReason::Comparison, policy);
+                let is_verified = state.pending.is_none();
+                let is_other_copy = state.remote_id.replace(id.clone()).as_ref() != Some(id);
+                let work = CopyWork {
+                    sends_tags: is_verified,
+                    sends_hold: is_verified && (is_held || is_other_copy),
+                    sends_retention: is_verified,
+                    ..CopyWork::default()
+                };
+                self.queue_version(&mut version, destination, work, policy);
             }
             CopyOutcome::Verified { remote_id: None } => {}
         }
@@ -229,29 +285,39 @@ impl KeyRecord {
         }
     }
 
-    /// S3 cannot insert a version below others. If the version `copied` has become current at the
-    /// destination above a copy of the current version, that must be copied again.
-    ///
-    /// A replica is copied again only above a late copy. Otherwise two clusters that write one key
-    /// would return each other's versions, also above a delete marker.
-    fn restore_remote_order(
+    /// S3 cannot insert a version below others. So once the older version `copied` is current at the
+    /// destination, a worker must check whether the current version belongs above it.
+    fn queue_covered_version(
         &mut self,
         destination: &Destination,
-        copied: VersionId,
-        is_late_copy: bool,
+        result: &CopyResult,
+        copied: Option<&Version>,
         policy: &WritePolicy,
     ) {
-        let Some(mut current) = self.copy_current() else { return };
-        let has_copy = current.copies.get(destination).is_some_and(|state| {
-            state.pending.is_none_or(|pending| pending.reason != CopyReason::Publication)
-                || state.remote_id.is_some()
-        });
-        let may_repeat = is_late_copy || current.find_source_id().is_none();
-        if has_copy && may_repeat && current.label.get_unique_id() > copied {
-            mark_rare_branch!("an older version is copied after the current one");
-            self.queue_version(&mut current, destination, CopyReason::Reordering, policy);
-            self.store_changed_version(current, false);
+        let Some(mut current) = self.copy_current().filter(|current| {
+            current.has_active_copy(destination) && current.label.get_unique_id() > result.version
+        }) else {
+            return;
+        };
+        // A repair reproduces the order of this site, even where that has no stamps from release 0.5.0.
+        let late_copy = copied.filter(|it| result.is_late_copy(it, destination));
+        let late_order = late_copy.map(Version::get_order).filter(|&it| it > current.get_order());
+        let is_own_claim =
+            self.find_copy_queue(destination).and_then(|it| it.claim) == Some(result.claim);
+        if late_order.is_none() && is_own_claim && current.find_pending_copy(destination).is_some()
+        {
+            return;
         }
+        mark_rare_branch!("an older version is copied after the current one");
+        if let Some(order) = late_order.filter(|_| policy.delivery.has_stamps) {
+            self.raise_order(&mut current, order);
+        }
+        // A node of release 0.5.0 repeats a copy only for a restore.
+        let restores =
+            !policy.delivery.has_stamps && (late_copy.is_some() || !current.has_arrived());
+        let work = CopyWork { restores, ..CopyWork::default() };
+        self.queue_version(&mut current, destination, work, policy);
+        self.store_changed_version(current, false);
     }
 }
 
@@ -270,29 +336,35 @@ impl KeyRecord {
         let has_rules = policy.delivery.rules.is_some();
         let Some(mut version) = has_rules.then(|| self.copy_current()).flatten() else { return };
         self.add_event(kind, &version, policy);
-        if version.object.is_none() && policy.delivery.source != ChangeSource::Client {
+        let is_from_client = policy.delivery.source == ChangeSource::Client;
+        if version.object.is_none() && !is_from_client && version.stamps.order == 0 {
             return;
         }
-        let is_replica = version.find_source_id().is_some();
-        let reason = if is_replica { CopyReason::Replica } else { CopyReason::Publication };
+        let reason =
+            if version.has_arrived() { CopyReason::Replica } else { CopyReason::Publication };
+        let work = CopyWork { restores: version.is_order_raised(), ..CopyWork::default() };
         for destination in select_destinations(rules, &self.key.key, version.object.as_ref()) {
-            self.mark_pending(&mut version, destination, reason, policy);
+            self.mark_pending(&mut version, destination, (reason, work), policy);
         }
         self.optional.current_copies = version.copies;
     }
 
     /// Queues `version`, whose attributes have changed, for the destinations that have it, and for
     /// those whose rules select it by its tags.
-    pub(super) fn queue_changed_version(&mut self, version: &mut Version, policy: &WritePolicy) {
+    pub(super) fn queue_changed_version(
+        &mut self,
+        version: &mut Version,
+        work: Option<CopyWork>,
+        policy: &WritePolicy,
+    ) {
         self.update_existing_scans(false, policy);
-        if policy.delivery.source == ChangeSource::Replication {
-            return;
-        }
+        let Some(work) = work else { return };
         let rules =
             policy.delivery.list_replication_rules().iter().filter(|it| !it.tags.is_empty());
         let selected = select_destinations(rules, &self.key.key, version.object.as_ref());
-        for destination in Vec::from_iter(version.copies.keys().chain(selected).cloned()) {
-            self.queue_version(version, &destination, CopyReason::Comparison, policy);
+        let known = version.copies.keys().filter(|it| version.has_active_copy(it));
+        for destination in Vec::from_iter(known.chain(selected).cloned()) {
+            self.queue_version(version, &destination, work, policy);
         }
     }
 
@@ -300,8 +372,11 @@ impl KeyRecord {
     pub(super) fn queue_imported_version(&mut self, version: &mut Version, now: Timestamp) {
         let policy = &WritePolicy { now, ..WritePolicy::default() };
         for destination in Vec::from_iter(version.copies.keys().cloned()) {
-            if version.copies.get_mut(&destination).and_then(|it| it.pending.take()).is_some() {
-                self.queue_version(version, &destination, CopyReason::Comparison, policy);
+            if let Some(pending) =
+                version.copies.get_mut(&destination).and_then(|it| it.pending.take())
+            {
+                let cause = (pending.reason, CopyWork::default());
+                self.mark_pending(version, &destination, cause, policy).requeue_count += 1;
             }
         }
     }
@@ -314,35 +389,51 @@ impl KeyRecord {
         }
     }
 
-    /// Queues the version that has become current by the deletion of `deleted`, whose copy may be current
-    /// at a destination. A lifecycle rule there would otherwise expire the copy of the current version.
+    /// Queues the version that has become current by the deletion of `deleted`, if the copy of a deleted
+    /// version may be current at a destination. A lifecycle rule there would otherwise expire the right one.
+    ///
+    /// Its order rises only above the deleted versions, so that it hides nothing newer there.
     pub(super) fn queue_restored_version(&mut self, deleted: &Version, policy: &WritePolicy) {
-        // The versions below a marker may have been deleted meanwhile, which queued nothing.
-        let is_marker = deleted.object.is_none();
-        if deleted.copies.is_empty() && !is_marker
-            || deleted.replaced.is_some()
-            || deleted.find_source_id().is_some()
-        {
-            return;
+        let has_stamps = policy.delivery.has_stamps;
+        if has_stamps && deleted.is_replicated() {
+            self.optional.deleted_order = self.optional.deleted_order.max(deleted.get_order());
         }
-        let Some(mut restored) = self.copy_current() else { return };
-        // The cluster that has sent a replica keeps its own order.
-        let needs_all_destinations = is_marker && restored.find_source_id().is_none();
+        let Some(mut restored) = self.copy_current().filter(|_| deleted.replaced.is_none()) else {
+            return;
+        };
+        let deleted_order = self.optional.deleted_order;
+        let is_raised = match has_stamps {
+            true if deleted_order == 0 && !restored.is_replicated() => false,
+            true => self.raise_order(&mut restored, deleted_order),
+            // The versions below a marker may have been deleted meanwhile, which has left no trace.
+            false => deleted.object.is_none() && !restored.has_arrived(),
+        };
+        // Without stamps, the cluster that has sent a replica keeps its own order.
+        let may_restore = has_stamps || !deleted.has_arrived();
+        let work = CopyWork { restores: true, ..CopyWork::default() };
         for destination in Vec::from_iter(restored.copies.keys().cloned()) {
-            if needs_all_destinations || deleted.copies.contains_key(&destination) {
-                self.queue_version(&mut restored, &destination, CopyReason::Reordering, policy);
+            if may_restore
+                && restored.has_active_copy(&destination)
+                && (is_raised || deleted.copies.contains_key(&destination))
+            {
+                self.queue_version(&mut restored, &destination, work, policy);
             }
         }
-        self.optional.current_copies = restored.copies;
+        // A scan selects a delete marker only while that is current.
+        let rules = policy.delivery.rules.as_deref();
+        for selection in ExistingSelection::list_selections(rules, &self.key.key) {
+            if selection.needs_version(&self.key.key, &restored) {
+                self.queue_version(&mut restored, selection.destination, CopyWork::REPAIR, policy);
+            }
+        }
+        self.set_current(Some(restored));
     }
 
     /// Returns whether `version` is pending, or is an object that a scan has yet to queue.
     pub(super) fn awaits_replication(&self, version: &Version, policy: &WritePolicy) -> bool {
-        let (rules, key) = (policy.delivery.list_replication_rules(), &self.key.key);
+        let (rules, key) = (policy.delivery.rules.as_deref(), &self.key.key);
         let is_unqueued = |selection: &ExistingSelection| {
-            version.object.is_some()
-                && !version.copies.contains_key(selection.destination)
-                && selection.selects_version(key, version)
+            version.object.is_some() && selection.needs_version(key, version)
         };
         version.has_pending_copy()
             || ExistingSelection::list_selections(rules, key).iter().any(is_unqueued)
@@ -350,7 +441,7 @@ impl KeyRecord {
 
     /// A scan stays valid only while every version is published and tagged with its rules.
     fn update_existing_scans(&mut self, is_first_version: bool, policy: &WritePolicy) {
-        let rules = policy.delivery.list_replication_rules();
+        let rules = policy.delivery.rules.as_deref();
         let previous = std::mem::take(&mut self.optional.existing_scans);
         for selection in ExistingSelection::list_selections(rules, &self.key.key) {
             let (destination, rules_digest) = (selection.destination, selection.compute_digest());
@@ -368,10 +459,11 @@ impl KeyRecord {
         &mut self,
         version: &mut Version,
         destination: &Destination,
-        reason: CopyReason,
+        work: CopyWork,
         policy: &WritePolicy,
     ) {
-        self.mark_pending(version, destination, reason, policy).requeue_count += 1;
+        let cause = (CopyReason::Replica, work);
+        self.mark_pending(version, destination, cause, policy).requeue_count += 1;
     }
 
     /// The caller must store `version`.
@@ -379,7 +471,7 @@ impl KeyRecord {
         &mut self,
         version: &mut Version,
         destination: &Destination,
-        reason: CopyReason,
+        (mut reason, work): (CopyReason, CopyWork),
         policy: &WritePolicy,
     ) -> &mut CopyQueue {
         let (number, size) = (self.issue_outbox_number(policy.now), version.get_size());
@@ -393,7 +485,17 @@ impl KeyRecord {
             upload: None,
         });
         queue.first_sequence = queue.first_sequence.min(version.label.sequence);
-        let pending = &mut version.copies.entry(destination.clone()).or_default().pending;
+        let needs_epoch = work.repairs || !version.copies.contains_key(destination);
+        let CopyState { pending, details, .. } =
+            version.copies.entry(destination.clone()).or_default();
+        if let Some(rules) = policy.delivery.rules.as_ref().filter(|_| needs_epoch) {
+            details.epoch = rules.get_epoch(destination);
+        }
+        match policy.delivery.has_stamps {
+            true => details.work = details.work.merge_work(work),
+            false => reason = reason.max(work.to_reason()),
+        }
+        details.is_cancelled = false;
         if pending.is_none() {
             (queue.version_count, queue.bytes) = (queue.version_count + 1, queue.bytes + size);
         }
@@ -412,12 +514,18 @@ impl KeyRecord {
     }
 
     /// Only the holder of a queue's claim may remove it, because it may have a write in flight, for which
-    /// the worker of a new queue would not wait. A remote upload must be aborted first.
+    /// the worker of a new queue would not wait.
     fn remove_finished_queue(&mut self, destination: &Destination, claim: Option<QueueClaim>) {
-        let is_finished =
-            |it: &CopyQueue| it.claim == claim && it.version_count == 0 && it.upload.is_none();
-        if self.find_copy_queue(destination).is_some_and(is_finished) {
+        if self
+            .find_copy_queue(destination)
+            .is_some_and(|it| it.claim == claim && is_queue_empty(it))
+        {
             self.optional.copy_queues.remove(destination);
         }
     }
+}
+
+/// A remote upload must be aborted before its queue ends.
+fn is_queue_empty(queue: &CopyQueue) -> bool {
+    queue.version_count == 0 && queue.upload.is_none()
 }

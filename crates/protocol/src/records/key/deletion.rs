@@ -7,7 +7,7 @@ use super::history::NoncurrentView;
 use super::{CompletionEpoch, KeyError, KeyRecord};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
-use crate::records::delivery::{ChangeSource, EventKind};
+use crate::records::delivery::{ChangeSource, EventKind, Stamps};
 use crate::records::version::{Version, VersionLabel, VersioningState, WritePolicy};
 
 /// The default value is a plain DeleteObject.
@@ -102,7 +102,7 @@ impl KeyRecord {
             || self.history.as_ref().is_some_and(|history| history.may_have_noncurrent());
         if request.version.is_none() && keeps_versions {
             self.check_null_version(&request.conditions, policy)?;
-            return self.add_delete_marker(policy, confirmed);
+            return self.add_delete_marker(request.conditions.find_stamps(), policy, confirmed);
         }
         let Some(version) = target else {
             return Ok(Deletion { version: request.version, is_delete_marker: false });
@@ -136,6 +136,7 @@ impl KeyRecord {
         policy: &WritePolicy,
         view: &NoncurrentView,
     ) -> Result<(), KeyError> {
+        self.check_expected_current(&request.conditions)?;
         match target.map(|version| &version.object) {
             Some(Some(object)) => request.conditions.check_etag(Some(&object.etag))?,
             _ if request.conditions.if_match.is_none() => {}
@@ -162,6 +163,7 @@ impl KeyRecord {
 
     fn add_delete_marker(
         &mut self,
+        stamps: Option<&Stamps>,
         policy: &WritePolicy,
         confirmed: Option<(UploadId, CompletionEpoch)>,
     ) -> Result<Deletion, KeyError> {
@@ -180,9 +182,10 @@ impl KeyRecord {
             _ => (EventKind::DeleteMarkerCreated, policy.now.0),
         };
         let upload = UploadId { number: self.last_upload_number, nonce };
-        let is_first_version = self.current.is_none();
+        let covered = self.copy_current();
         let label = self.add_version(upload, None, policy);
-        self.announce_current_version(kind, is_first_version, policy);
+        self.stamp_current_version(stamps, covered.as_ref(), policy);
+        self.announce_current_version(kind, covered.is_none(), policy);
         Ok(Deletion { version: Some(label.get_version_id()), is_delete_marker: true })
     }
 

@@ -8,7 +8,10 @@ use barrow_types::optional_fields::{OptionalFields, TaggedValues};
 use serde::Deserialize;
 
 use super::KeyRecord;
-use crate::records::delivery::{CopyQueue, CopyStates, Destination, EventQueue, ExistingScan};
+use crate::records::delivery::{
+    CopyQueue, CopyStates, Destination, EventQueue, ExistingScan, Stamps,
+};
+use crate::records::version::StoredStamps;
 
 barrow_types::optional_fields! {
     /// The fields that the key record has gained since its last format version.
@@ -24,6 +27,14 @@ barrow_types::optional_fields! {
         14 => pub(super) current_copies: CopyStates,
         /// Of the versions in the updates. It is empty in memory, where each version has its own.
         15 => update_copies: BTreeMap<UploadId, CopyStates>,
+        /// Of the current version.
+        16 => pub(super) current_stamps: Stamps,
+        /// The details of `current_copies`. It is empty in memory, where each state has its own.
+        17 => current_details: StoredStamps,
+        /// Of the versions in the updates. It is empty in memory too.
+        18 => update_stamps: BTreeMap<UploadId, StoredStamps>,
+        /// The highest order of the deleted versions that another site may have.
+        19 => pub(super) deleted_order: u64,
         /// Of the current object and those in the updates. It is empty in memory too.
         70 => additional_crc64s: BTreeMap<UploadId, u64>,
     }
@@ -34,10 +45,22 @@ impl OptionalFields for KeyRecord {
         let versions = self.get_updates().iter().filter_map(|update| update.version.as_ref());
         let replicated = versions.clone().filter(|version| !version.copies.is_empty());
         let update_copies = replicated.map(|it| (it.label.upload, it.copies.clone())).collect();
+        let update_stamps = versions
+            .clone()
+            .map(|it| (it.label.upload, StoredStamps::new(&it.stamps, &it.copies)))
+            .filter(|(_, stamps)| *stamps != StoredStamps::default())
+            .collect();
+        let current_details = StoredStamps::new(&Stamps::default(), &self.optional.current_copies);
         let objects = versions.filter_map(|version| version.object.as_ref()).chain(&self.object);
         let additional_crc64s =
             objects.filter_map(|it| Some((it.upload_id, it.additional_crc64?))).collect();
-        let nested = KeyFields { update_copies, additional_crc64s, ..KeyFields::default() };
+        let nested = KeyFields {
+            update_copies,
+            current_details,
+            update_stamps,
+            additional_crc64s,
+            ..KeyFields::default()
+        };
         let mut values = self.optional.to_tagged_values();
         values.extend(nested.to_tagged_values());
         values
@@ -53,6 +76,13 @@ impl OptionalFields for KeyRecord {
             let version = self.history.as_mut().and_then(|it| it.find_version_mut(upload));
             version.ok_or(DecodeError::Malformed { format })?.copies = copies;
         }
+        for (upload, stamps) in std::mem::take(&mut self.optional.update_stamps) {
+            let version = self.history.as_mut().and_then(|it| it.find_version_mut(upload));
+            let version = version.ok_or(DecodeError::Malformed { format })?;
+            version.stamps = stamps.unpack_stamps(&mut version.copies);
+        }
+        std::mem::take(&mut self.optional.current_details)
+            .unpack_stamps(&mut self.optional.current_copies);
         for (upload, crc) in std::mem::take(&mut self.optional.additional_crc64s) {
             // A version that has become current again is in an update too.
             let current = self.object.as_mut().filter(|object| object.upload_id == upload);

@@ -20,6 +20,7 @@ pub struct RetiredVersion {
     pub version: Version,
     /// `None` if the key had no history.
     versioning: Option<VersioningState>,
+    deleted_order: u64,
 }
 
 impl RetiredVersion {
@@ -30,7 +31,12 @@ impl RetiredVersion {
             object.data = ObjectData::Inline(Default::default());
         }
         let versioning = record.history.as_ref().map(|history| history.state);
-        Self { key: record.key.clone(), version, versioning }
+        Self {
+            key: record.key.clone(),
+            version,
+            versioning,
+            deleted_order: record.optional.deleted_order,
+        }
     }
 }
 
@@ -98,6 +104,8 @@ impl KeyRecord {
             history.last_sequence = history.last_sequence.max(label.sequence);
             history.advance_counters(target.now);
         }
+        self.optional.deleted_order = self.optional.deleted_order.max(retired.deleted_order);
+        self.observe_stamp(version.stamps.order.max(retired.deleted_order));
         self.queue_imported_version(&mut version, target.now);
         match (self.current, &mut self.history) {
             (None, _) => self.set_current(Some(version)),

@@ -23,6 +23,7 @@ mod invariants;
 mod outbox;
 mod ownership;
 mod signing_order;
+mod stamps;
 mod unflushed;
 mod upload;
 mod v1;
@@ -43,7 +44,7 @@ use serde::{Deserialize, Serialize};
 use self::change_log::ChangeLog;
 pub use self::completions::MAX_COMPLETION_COUNT;
 use self::completions::{CompletionLog, LoggedCompletion};
-pub use self::copies::{CopyOutcome, CopyResult};
+pub use self::copies::{CopyOutcome, CopyResult, Repair};
 pub use self::deletion::{DeleteRequest, Deletion, ExpectedVersion};
 use self::extension::Extension;
 pub use self::fields::KeyFields;
@@ -306,7 +307,9 @@ impl KeyRecord {
         self.check_null_version(conditions, policy)?;
         let initiated = self.uploads[index].get_settings().map_or(object.modified, |it| it.created);
         let etag = object.etag;
-        let add_object = |record: &mut Self| record.add_object(object, initiated, policy);
+        let add_object = |record: &mut Self| {
+            record.add_object(object, initiated, conditions.find_stamps(), policy)
+        };
         self.apply_in_order(conditions.signed_request.as_ref(), &etag, add_object)?;
         let published = self.describe_object().expect("the object has just been added");
         if self.uploads.remove(index).get_settings().is_some() {
@@ -389,7 +392,16 @@ impl KeyRecord {
     }
 
     pub fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), KeyError> {
+        self.check_expected_current(conditions)?;
         conditions.check_etag(self.object.as_ref().map(|object| &object.etag))
+    }
+
+    fn check_expected_current(&self, conditions: &WriteConditions) -> Result<(), KeyError> {
+        let current = self.current.map(|label| label.get_unique_id());
+        match &conditions.stamped_write {
+            Some(write) if write.expected_current != current => Err(KeyError::PreconditionFailed),
+            _ => Ok(()),
+        }
     }
 
     fn find_upload_index(&self, id: UploadId) -> Result<usize, KeyError> {

@@ -127,7 +127,7 @@ mod tests {
         let summary = PublishedObject { size: 0, etag, checksum: None, modified, version: None };
         let data = ObjectData::Inline(Default::default());
         let object = summary.into_info(create_id(upload_number), Default::default(), data);
-        record.add_object(object, modified, &Default::default()).unwrap();
+        record.add_object(object, modified, None, &Default::default()).unwrap();
     }
 
     #[test]

@@ -6,10 +6,13 @@ use barrow_types::{ObjectInfo, ObjectLock, Retention, Timestamp, UploadId, Versi
 use serde::Serialize;
 
 use super::history::{History, NoncurrentView};
+use super::stamps::apply_stamped_change;
 use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
-use crate::records::delivery::{ChangeSource, EventKind};
+use crate::records::delivery::{
+    ChangeSource, EventKind, HoldStamps, SOURCE_VERSION_HEADER, Stamps,
+};
 use crate::records::version::{
     HistorySummary, Version, VersionLabel, VersionSummary, VersionUpdate, WritePolicy,
 };
@@ -18,17 +21,29 @@ use crate::records::version::{
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum AttributeChange {
     Tags(BTreeMap<String, String>),
-    Retention { retention: Option<Retention>, bypasses_governance: bool },
+    Retention {
+        retention: Option<Retention>,
+        bypasses_governance: bool,
+    },
     LegalHold(bool),
+    /// The tags of another site. They have no effect if the version has newer ones.
+    StampedTags {
+        tags: BTreeMap<String, String>,
+        stamp: u64,
+    },
+    /// The holds and releases that another site knows.
+    StampedHold(HoldStamps),
 }
 
 impl AttributeChange {
     fn find_event_kind(&self) -> Option<EventKind> {
         match self {
-            Self::Tags(tags) if tags.is_empty() => Some(EventKind::TaggingDelete),
-            Self::Tags(_) => Some(EventKind::TaggingPut),
+            Self::Tags(tags) | Self::StampedTags { tags, .. } => Some(match tags.is_empty() {
+                true => EventKind::TaggingDelete,
+                false => EventKind::TaggingPut,
+            }),
             Self::Retention { .. } => Some(EventKind::RetentionPut),
-            Self::LegalHold(_) => None,
+            Self::LegalHold(_) | Self::StampedHold(_) => None,
         }
     }
 }
@@ -129,25 +144,26 @@ impl KeyRecord {
         let label = version.label;
         let marker =
             KeyError::DeleteMarker { version: label.get_version_id(), is_named: id.is_some() };
+        let is_replicated = version.is_replicated();
         let attributes = &mut version.object.as_mut().ok_or(marker)?.attributes;
-        match *change {
-            AttributeChange::Tags(ref tags) => attributes.tags.clone_from(tags),
-            _ if !policy.has_object_lock => return Err(KeyError::ObjectLockDisabled),
-            AttributeChange::LegalHold(is_held) => attributes.lock.legal_hold = Some(is_held),
-            AttributeChange::Retention { retention, bypasses_governance } => {
-                policy.check_lock(label, |time| {
-                    attributes.lock.permits_retention(retention, time, bypasses_governance)
-                })?;
-                attributes.lock.retention = retention;
-            }
+        let is_lock_changed =
+            !matches!(change, AttributeChange::Tags(_) | AttributeChange::StampedTags { .. });
+        if is_lock_changed && !policy.has_object_lock {
+            return Err(KeyError::ObjectLockDisabled);
         }
+        if let AttributeChange::Retention { retention, bypasses_governance } = *change {
+            policy.check_lock(label, |time| {
+                attributes.lock.permits_retention(retention, time, bypasses_governance)
+            })?;
+        }
+        let target = (attributes, &mut version.stamps);
+        let work = apply_stamped_change(target, is_replicated, change, policy)?;
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
-        let is_lock_changed = !matches!(change, AttributeChange::Tags(_));
         if let Some(kind) = change.find_event_kind() {
             self.add_event(kind, &version, policy);
         }
-        self.queue_changed_version(&mut version, policy);
+        self.queue_changed_version(&mut version, work, policy);
         self.store_changed_version(version, is_lock_changed);
         Ok(label)
     }
@@ -181,9 +197,14 @@ impl KeyRecord {
         &mut self,
         mut object: ObjectInfo,
         initiated: Timestamp,
+        stamps: Option<&Stamps>,
         policy: &WritePolicy,
     ) -> Result<(), KeyError> {
         let lock = &mut object.attributes.lock;
+        // The hold may have changed since the other site has created its upload.
+        if let Some(Stamps { hold, .. }) = stamps.filter(|stamps| !stamps.hold.is_empty()) {
+            lock.legal_hold = Some(hold.is_held());
+        }
         if !policy.has_object_lock && *lock != ObjectLock::default() {
             return Err(KeyError::ObjectLockDisabled);
         }
@@ -194,8 +215,12 @@ impl KeyRecord {
             (None, _) => EventKind::Put,
         };
         let is_first_version = self.current.is_none();
+        let is_replica = object.attributes.headers.contains_key(SOURCE_VERSION_HEADER);
         object.modified = self.add_version(object.upload_id, Some(initiated), policy).modified;
         self.object = Some(object);
+        if is_replica {
+            self.stamp_current_version(stamps, None, policy);
+        }
         self.announce_current_version(kind, is_first_version, policy);
         Ok(())
     }
@@ -237,24 +262,26 @@ impl KeyRecord {
     pub(super) fn take_current(&mut self) -> Option<Version> {
         let (label, object) = (self.current.take()?, self.object.take());
         let copies = std::mem::take(&mut self.optional.current_copies);
-        Some(Version { label, replaced: None, object, copies })
+        let stamps = std::mem::take(&mut self.optional.current_stamps);
+        Some(Version { label, replaced: None, object, copies, stamps })
     }
 
-    pub(super) fn copy_current(&self) -> Option<Version> {
+    pub fn copy_current(&self) -> Option<Version> {
         let (label, object) = (self.current?, self.object.clone());
         Some(Version {
             label,
             replaced: None,
             object,
             copies: self.optional.current_copies.clone(),
+            stamps: self.optional.current_stamps.clone(),
         })
     }
 
     pub(super) fn set_current(&mut self, version: Option<Version>) {
         self.take_current();
-        if let Some(Version { label, object, copies, .. }) = version {
-            (self.current, self.object, self.optional.current_copies) =
-                (Some(label), object, copies);
+        if let Some(Version { label, object, copies, stamps, .. }) = version {
+            (self.current, self.object) = (Some(label), object);
+            (self.optional.current_copies, self.optional.current_stamps) = (copies, stamps);
         }
     }
 

@@ -19,6 +19,7 @@ mod request;
 #[cfg(test)]
 mod tests;
 
+use barrow_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use self::request::{
@@ -98,6 +99,11 @@ impl SigningOrder {
     /// client. Nobody waits for the result, so it is refused even for a signature of the same second.
     pub fn check_abandoned_request(&self, request: &SignedRequest) -> Result<(), StaleRequest> {
         if request.times.signed_second > self.signed_second { Ok(()) } else { Err(StaleRequest) }
+    }
+
+    /// Returns `None` unless a client has made a change since release 0.4.0.
+    pub(super) fn find_last_signing_time(&self) -> Option<Timestamp> {
+        (self.signed_second > 0).then(|| Timestamp(self.signed_second * 1000))
     }
 
     /// Records that `request` has been applied, which makes earlier signatures stale.

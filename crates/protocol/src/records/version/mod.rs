@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::index::*;
 pub use self::policy::*;
-use super::delivery::CopyStates;
+use super::delivery::{CopyDetails, CopyStates, Stamps};
 use super::key::{FileRetention, KeyError, find_holders};
 
 /// What never changes about a version.
@@ -64,6 +64,31 @@ pub struct Version {
     /// The record that holds the version stores this in an optional field.
     #[serde(skip)]
     pub copies: CopyStates,
+    /// The same holds for these.
+    #[serde(skip)]
+    pub stamps: Stamps,
+}
+
+/// The stored form of what cluster version 6 has added to a version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct StoredStamps {
+    stamps: Stamps,
+    /// In the order of the version's [`CopyStates`], or empty if all have the default value.
+    details: Vec<CopyDetails>,
+}
+
+impl StoredStamps {
+    pub fn new(stamps: &Stamps, copies: &CopyStates) -> Self {
+        let details = copies.values().map(|state| state.details);
+        let has_details = details.clone().any(|it| it != CopyDetails::default());
+        Self { stamps: stamps.clone(), details: details.filter(|_| has_details).collect() }
+    }
+
+    /// Adds the details to `copies`, and returns the stamps.
+    pub fn unpack_stamps(self, copies: &mut CopyStates) -> Stamps {
+        copies.values_mut().zip(self.details).for_each(|(state, details)| state.details = details);
+        self.stamps
+    }
 }
 
 /// A new value for the register of one version.
@@ -104,6 +129,7 @@ barrow_types::optional_fields! {
     #[derive(Debug, Default, Deserialize)]
     pub struct VersionFields {
         10 => copies: CopyStates,
+        11 => stamps: StoredStamps,
         70 => additional_crc64: Option<u64>,
     }
 }
@@ -113,7 +139,9 @@ impl OptionalFields for VersionRecord {
         let copies = self.version.as_ref().map(|it| it.copies.clone()).unwrap_or_default();
         let additional_crc64 =
             self.version.as_ref().and_then(|it| it.object.as_ref()?.additional_crc64);
-        VersionFields { copies, additional_crc64 }.to_tagged_values()
+        let stamps = self.version.as_ref().map(|it| StoredStamps::new(&it.stamps, &it.copies));
+        VersionFields { copies, stamps: stamps.unwrap_or_default(), additional_crc64 }
+            .to_tagged_values()
     }
 
     fn set_tagged_values(
@@ -125,6 +153,7 @@ impl OptionalFields for VersionRecord {
         fields.set_tagged_values(format, values)?;
         let version = self.version.as_mut().ok_or(DecodeError::Malformed { format })?;
         version.copies = fields.copies;
+        version.stamps = fields.stamps.unpack_stamps(&mut version.copies);
         if let Some(object) = &mut version.object {
             object.additional_crc64 = fields.additional_crc64;
         }

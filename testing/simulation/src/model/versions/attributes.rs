@@ -77,6 +77,7 @@ impl Attributes {
                 AttributeChange::Retention { retention: value, .. } => {
                     retention.record_possible_write(interval, value, is_certain);
                 }
+                stamped => unreachable!("only another site sends {stamped:?}"),
             }
         }
         for (observation, seen) in check.list_reads(write) {

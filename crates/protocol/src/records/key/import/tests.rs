@@ -22,9 +22,19 @@ fn create_version(sequence: u64, is_null: bool) -> RetiredVersion {
         additional_crc64: None,
     };
     let label = VersionLabel { upload, sequence, is_null, modified: time, published: time };
-    let version =
-        Version { label, replaced: None, object: Some(object), copies: Default::default() };
-    RetiredVersion { key: get_key(), version, versioning: Some(VersioningState::default()) }
+    let version = Version {
+        label,
+        replaced: None,
+        object: Some(object),
+        copies: Default::default(),
+        stamps: Default::default(),
+    };
+    RetiredVersion {
+        key: get_key(),
+        version,
+        versioning: Some(VersioningState::default()),
+        deleted_order: 0,
+    }
 }
 
 /// Takes both steps of an import, and checks the invariants of each.

@@ -1,7 +1,10 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use barrow_types::encoding::Versioned;
-use barrow_types::{ETag, NodeId, ObjectData, ObjectKey, Timestamp, VersionId};
+use barrow_types::{
+    ETag, NodeId, ObjectData, ObjectKey, SetGeneration, SetId, Timestamp, VersionId,
+};
 
 use crate::records::*;
 
@@ -33,6 +36,7 @@ fn create_policy(copies_existing_objects: bool) -> WritePolicy {
     let delivery = DeliveryPolicy {
         rules: Some(Arc::new(rules)),
         node: Some(NodeId(3)),
+        has_stamps: true,
         ..Default::default()
     };
     WritePolicy { delivery, ..create_policy_without_rules() }
@@ -41,7 +45,8 @@ fn create_policy(copies_existing_objects: bool) -> WritePolicy {
 fn create_policy_without_rules() -> WritePolicy {
     let versioning = Versioning { revision: 1, status: VersioningStatus::Enabled };
     let state = VersioningState { generation: 1, versioning };
-    WritePolicy { state, now: Timestamp(5), ..Default::default() }
+    let delivery = DeliveryPolicy { has_stamps: true, ..Default::default() };
+    WritePolicy { state, delivery, now: Timestamp(5), ..Default::default() }
 }
 
 /// Applies `change` as a proposer does: it checks the invariants, and stores the encoded record.
@@ -114,7 +119,7 @@ fn key_is_not_empty_until_its_last_event_is_acknowledged() {
     delete_version(record, &DeleteRequest::default(), policy).unwrap();
     assert_eq!(list_event_kinds(record), [EventKind::Put, EventKind::Delete]);
     let queue = record.find_copy_queue(&create_destination()).unwrap().clone();
-    record.advance_copy_queue(&create_destination(), &queue, (1, Timestamp(0)));
+    record.finish_copy_queue(&create_destination(), &queue);
     for event in record.get_pending_events(WEBHOOK).to_vec() {
         assert!(!record.is_empty());
         record.acknowledge_events(WEBHOOK, event.sequencer);
@@ -165,6 +170,9 @@ fn change_of_tags_during_a_copy_keeps_the_version_pending() {
     record_copy(record, &create_result(record, id));
     let status = read_version(record, id).find_replication_status();
     assert_eq!(status, Some(ReplicationStatus::Completed));
+    // The worker has yet to check which version is current at the destination.
+    let queue = record.find_copy_queue(&create_destination()).unwrap().clone();
+    record.finish_copy_queue(&create_destination(), &queue);
     assert_eq!(record.find_copy_queue(&create_destination()), None);
     assert_eq!(list_event_kinds(record), [EventKind::Put, EventKind::ReplicationCompleted]);
 }
@@ -187,8 +195,7 @@ fn copy_of_an_older_version_queues_the_current_one_again() {
     let [older, current] = [(); 2].map(|()| put_object(record, policy));
     record_copy(record, &create_result(record, current));
     record_copy(record, &create_result(record, older));
-    let pending = read_version(record, current).find_pending_copy(&create_destination());
-    assert_eq!(pending.map(|it| it.reason), Some(CopyReason::Reordering));
+    assert!(read_version(record, current).has_pending_copy());
 }
 
 #[test]
@@ -206,7 +213,7 @@ fn lifecycle_spares_a_version_until_it_is_copied() {
         });
         let expiry = &DeleteRequest { version: Some(id), expected, ..Default::default() };
         assert_eq!(delete_version(record, expiry, policy), Err(KeyError::PreconditionFailed));
-        let rules = policy.delivery.list_replication_rules();
+        let rules = policy.delivery.rules.as_deref();
         let selection = &ExistingSelection::list_selections(rules, "a/b.mov")[0];
         commit_change(record, |it| it.begin_existing_scan(selection, policy));
         record_copy(record, &create_result(record, id));
@@ -217,7 +224,7 @@ fn lifecycle_spares_a_version_until_it_is_copied() {
 #[test]
 fn publication_with_outdated_rules_needs_another_scan() {
     let (record, policy) = (&mut KeyRecord::default(), &create_policy(true));
-    let rules = policy.delivery.list_replication_rules();
+    let rules = policy.delivery.rules.as_deref();
     let selection = &ExistingSelection::list_selections(rules, "a/b.mov")[0];
     put_object(record, policy);
     assert!(!record.needs_existing_scan(selection));
@@ -235,8 +242,9 @@ fn publication_with_outdated_rules_needs_another_scan() {
     assert!(!record.needs_existing_scan(selection));
 }
 
-fn find_reason(record: &KeyRecord, id: VersionId) -> Option<CopyReason> {
-    read_version(record, id).find_pending_copy(&create_destination()).map(|it| it.reason)
+fn is_restore_pending(record: &KeyRecord, id: VersionId) -> bool {
+    let version = read_version(record, id);
+    version.has_pending_copy() && version.get_copy_work(&create_destination()).restores
 }
 
 #[test]
@@ -244,10 +252,10 @@ fn deletion_of_the_current_version_queues_the_previous_one() {
     let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
     let ids = [(); 3].map(|()| put_object(record, policy));
     ids.iter().for_each(|&id| record_copy(record, &create_result(record, id)));
-    for (index, expected) in [(1, None), (2, Some(CopyReason::Reordering))] {
+    for (index, expected) in [(1, false), (2, true)] {
         let request = &DeleteRequest { version: Some(ids[index]), ..Default::default() };
         delete_version(record, request, policy).unwrap();
-        assert_eq!(find_reason(record, ids[0]), expected);
+        assert_eq!(is_restore_pending(record, ids[0]), expected);
     }
 }
 
@@ -259,10 +267,10 @@ fn deletion_of_a_marker_without_copies_queues_the_version_below_it() {
     let marker_policy = &create_policy_without_rules();
     delete_version(record, &DeleteRequest::default(), marker_policy).unwrap();
     let marker = record.get_current_label().unwrap().get_unique_id();
-    for (id, expected) in [(ids[1], None), (marker, Some(CopyReason::Reordering))] {
+    for (id, expected) in [(ids[1], false), (marker, true)] {
         let request = &DeleteRequest { version: Some(id), ..Default::default() };
         delete_version(record, request, policy).unwrap();
-        assert_eq!(find_reason(record, ids[0]), expected);
+        assert_eq!(is_restore_pending(record, ids[0]), expected);
     }
 }
 
@@ -276,30 +284,44 @@ fn queue_outlasts_its_versions_until_the_holder_of_its_claim_removes_it() {
     let claim = record.claim_copy_queue(destination, Some(result.claim), NodeId(4)).unwrap();
     record_copy(record, &result);
     assert!(record.find_copy_queue(destination).is_some());
-    record_copy(record, &CopyResult { claim, ..result });
+    let queue = record.find_copy_queue(destination).unwrap().clone();
+    record
+        .finish_copy_queue(destination, &CopyQueue { claim: Some(result.claim), ..queue.clone() });
+    assert_eq!(record.find_copy_queue(destination).and_then(|it| it.claim), Some(claim));
+    record.finish_copy_queue(destination, &queue);
     assert_eq!(record.find_copy_queue(destination), None);
 }
 
 #[test]
 fn cancelled_copy_needs_another_scan() {
     let (record, policy) = (&mut KeyRecord::default(), &create_policy(true));
-    let rules = policy.delivery.list_replication_rules();
+    let rules = policy.delivery.rules.as_deref();
     let id = put_object(record, policy);
-    record_copy(
-        record,
-        &CopyResult { outcome: CopyOutcome::Cancelled, ..create_result(record, id) },
-    );
-    assert!(record.needs_existing_scan(&ExistingSelection::list_selections(rules, "a/b.mov")[0]));
+    let outcome = CopyOutcome::Unverified { remote_id: "copy".into() };
+    record_copy(record, &CopyResult { outcome, ..create_result(record, id) });
+    // A cancellation has no effect once the rules have returned.
+    for (policy, is_cancelled) in [(policy, false), (&create_policy_without_rules(), true)] {
+        let result = &CopyResult { outcome: CopyOutcome::Cancelled, ..create_result(record, id) };
+        let view = &NoncurrentView::default();
+        commit_change(record, |it| it.record_copy(&create_destination(), result, policy, view))
+            .unwrap();
+        let status = read_version(record, id).find_replication_status();
+        assert_eq!(status, (!is_cancelled).then_some(ReplicationStatus::Pending));
+        let selection = &ExistingSelection::list_selections(rules, "a/b.mov")[0];
+        assert_eq!(record.needs_existing_scan(selection), is_cancelled);
+        assert!(read_version(record, id).copies[&create_destination()].remote_id.is_some());
+    }
 }
 
 #[test]
 fn scan_selects_no_marker_of_a_lifecycle_rule() {
     let destination = create_destination();
-    let rules = [ReplicationRule {
+    let replication = vec![ReplicationRule {
         copies_delete_markers: true,
         ..create_policy(true).delivery.list_replication_rules()[0].clone()
     }];
-    let selection = &ExistingSelection::list_selections(&rules, "a/b.mov")[0];
+    let rules = DeliveryRules { replication, ..Default::default() };
+    let selection = &ExistingSelection::list_selections(Some(&rules), "a/b.mov")[0];
     for (source, is_selected) in [(ChangeSource::Client, true), (ChangeSource::Lifecycle, false)] {
         let (record, mut policy) = (&mut KeyRecord::default(), create_policy_without_rules());
         put_object(record, &policy);
@@ -309,4 +331,42 @@ fn scan_selects_no_marker_of_a_lifecycle_rule() {
         assert!(!marker.copies.contains_key(&destination));
         assert_eq!(selection.selects_version("a/b.mov", &marker), is_selected);
     }
+}
+
+#[test]
+fn scan_selects_no_unflagged_marker_of_a_lifecycle_rule() {
+    let (day, start) = (Duration::from_hours(24), Timestamp(1_000_000));
+    let signed =
+        SignedRequest::new(RequestTimes::new(start, start, None), Arc::new(Delivery::default()));
+    // The clock of a client may be 15 minutes behind. Releases before 0.4.0 have recorded no signature.
+    let quarter = Duration::from_mins(15);
+    for (signed, delay, expected) in
+        [(Some(&signed), day, true), (Some(&signed), quarter, false), (None, day, false)]
+    {
+        let (record, mut policy) = (&mut KeyRecord::default(), create_policy_without_rules());
+        put_object(record, &policy);
+        record.record_change(signed);
+        policy.now = start.add_duration(delay);
+        delete_version(record, &DeleteRequest::default(), &policy).unwrap();
+        assert_eq!(record.is_unflagged_expiry(&record.copy_current().unwrap(), day), expected);
+    }
+}
+
+#[test]
+fn import_keeps_a_pending_restore() {
+    let (record, policy) = (&mut KeyRecord::default(), &create_policy(false));
+    let [restored, deleted] = [(); 2].map(|()| put_object(record, policy));
+    [restored, deleted].iter().for_each(|&id| record_copy(record, &create_result(record, id)));
+    let deleted_order = read_version(record, deleted).get_order();
+    let request = &DeleteRequest { version: Some(deleted), ..Default::default() };
+    delete_version(record, request, policy).unwrap();
+
+    let (retired, successor) =
+        (RetiredVersion::new(read_version(record, restored), record), &mut KeyRecord::default());
+    let target =
+        ImportTarget { set: SetId(0), generation: SetGeneration::FIRST, now: Timestamp(9) };
+    let upload = successor.begin_import(&retired.key, target, 0, NodeId(0)).unwrap();
+    successor.import_version(&retired, target, upload, &NoncurrentView::default()).unwrap();
+    assert!(is_restore_pending(successor, restored));
+    assert!(read_version(successor, restored).get_order() > deleted_order);
 }

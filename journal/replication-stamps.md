@@ -1,0 +1,62 @@
+# Stamps for replication
+
+## The problem
+
+Release 0.5.0 stored one of four reasons for a pending version, and guessed from it which site was newer. Testers showed
+that a change of a tag released legal holds, that deleted masters returned, and that a draft stayed current at the remote
+while `compare` exited with 0. The last local fix had caused a new case, so the mechanism had to change.
+
+## The rules
+
+`crates/delivery/src/replication/decisions.rs`, `attributes.rs` and `findings.rs` have them as functions without I/O.
+
+1. **Holds and tags have stamps,** which the receiver merges. A plain remote (MinIO, 0.5.0) gets only what `CopyWork` names.
+2. **The head replaces the remote's current version only if that has a lower order.** A restore raises the order just above
+   the deleted versions, not to the present, so that it hides nothing newer. A queue ends with this check.
+3. **A remote with rules decides about its own versions.** Only a repair returns one, and only to a bucket without rules.
+4. **Check before acting.** Every write names the current version that it expects, also Complete. A cancellation keeps what
+   is known, and a destination whose rules return has a new epoch, in which a scan verifies every copy.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Which release ends a hold | For each site, the stamps of its last hold and last released hold, merged by maximum | The later stamp wins: one jump of a clock lets an old release end a new hold. The release names one hold: after hold, release, hold and release during an outage, it names one that the remote never got, and the first stays for good |
+| What a plain remote gets | Flags in the copy's state | The stamps last sent: three more numbers for each destination, and none exists for a change of 0.5.0 |
+| Who an origin is | A hash of the cluster's id and the bucket | The cluster's id: a replica on its way to another bucket of its first cluster would count as deleted there |
+| How later versions exceed a replica from a fast clock | Its arrival raises the key's sequence | A second counter, and a stored order for every version |
+| Changes that 0.5.0 sends | They get no stamp, and are not sent on | Stamping them on arrival: after the sender's upgrade, its pending tags would be older, and its release would not end the hold |
+| When to search for a copy | Unless the version is new and has one destination. Only objects with its ETag are read | Always: a key with n versions would cost n² / 1,000 listings in the plain one-way case |
+| A repeat of the head | It is queued like any version | Sending it from the check itself: its remote upload would have no pending version, and lifecycle rules could expire it |
+| A hold that the remote's client has released | A repair sets a new hold here first, and sends that | Raising the stamp only in the request: no later release here would end it |
+| Which versions get stamps | Those with a copy or an origin | All: a bucket without replication now keeps its records byte for byte |
+
+Until the cluster has version 6, a swap records work as the reasons of 0.5.0, and its worker treats every remote as plain.
+Afterwards such a reason still counts as the work that it stood for, so an upgrade neither scans nor sends anything again.
+
+## The model
+
+A Python model of the first design explored all orders of up to 6 operations. Its corrections were not added to it,
+because the first option above replaced them. `crates/delivery/src/replication/model/` instead runs the production
+`KeyRecord` and decisions, with crashes, retention, lifecycle rules, wrong clocks, sites before their upgrade, and two
+failbacks. Its histories are drawn from seeds: the record's counters make nearly every state unique, which defeats an
+exhaustive search.
+
+It found one defect before any cluster ran. A noncurrent replica took the current copy of its origin for its own. If only
+the older of two replicas had a hold, a failback then never ended. Such a version now keeps its recorded copy.
+
+Its properties have these exceptions, each of which `docs/replication.md` states or `compare` lists:
+
+- With several writers, the current versions must agree only in a two-way layout without deletions. Otherwise `compare`
+  must list the key, or the remote's own client must have written what is current there.
+- If both sites have restored a version, and the first had not sent that at the failover, the failback needs `--requeue`.
+- A repeat that is in flight can return a version which its origin has just deleted.
+
+## Costs
+
+- Simultaneous writes at two sites converge with up to one duplicate each, also under retention.
+- A rule that returns with existing objects verifies every copy, and sends those that the remote has expired.
+- A multipart copy makes one more HeadObject. Each copy to Barrow saves GetBucketVersioning.
+- `compare` reads the tags of every copy, because HeadObject need not show their number.
+- A retention counts as ended only by the set's earliest time. After an outage that can lag the remote's clock, which then
+  refuses the date. That version waits until the lag has passed or the clocks are confirmed.
