@@ -7,7 +7,7 @@ use std::time::Duration;
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk::{
     DiskError, DiskIo, DiskResult, DiskState, Inventory, Label, ReadOnlyDisk, ShardFooter,
-    StoredShards, Volume, parse_retired_directory,
+    SpareMarker, StoredShards, Volume, VolumeContents, parse_retired_directory,
 };
 use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
@@ -132,6 +132,41 @@ impl Node {
         })
     }
 
+    /// Describes the copy of a drain on the spare `index`. Fails if the spare is not mounted, because it
+    /// may then be a vacated disk that still has its files.
+    async fn describe_unlabelled_spare(
+        &self,
+        io: &DiskIo,
+        index: u16,
+    ) -> DiskResult<Option<OldDisk>> {
+        if matches!(io.inspect_volume().await?, VolumeContents::Blank { is_mount_point: false })
+            && self.cluster.config.storage.require_mount_point
+        {
+            return Err(DiskError::NotServing(DiskState::Unmounted));
+        }
+        let Some(SpareMarker::Copy { set, member, .. }) = io.read_spare_marker().await? else {
+            return Ok(None);
+        };
+        Ok(Some(OldDisk {
+            set,
+            generation: SetGeneration::INVALID,
+            member,
+            incarnation: Incarnation(0),
+            volume: OldVolume::Position(index),
+            directory: String::new(),
+            node: self.cluster.node,
+        }))
+    }
+
+    /// Fails unless the volume of `disk` still has it.
+    async fn access_old_disk(&self, disk: &OldDisk) -> DiskResult<DiskIo> {
+        // The errors of a call describe the disk's files, so these must differ from them.
+        let unmounted = DiskError::NotServing(DiskState::Unmounted);
+        let io = self.access_volume(&disk.volume).map_err(|_| unmounted.clone())?;
+        let found = self.identify_old_disk(&io, &disk.volume, &disk.directory, Origin::AnyCluster);
+        if found.await?.contains(disk) { Ok(io) } else { Err(unmounted) }
+    }
+
     async fn find_old_disks(&self, volume: &OldVolume, origin: Origin) -> DiskResult<Vec<OldDisk>> {
         let (io, mut disks) = (self.access_volume(volume)?, Vec::new());
         // Every command begins with this call.
@@ -159,7 +194,10 @@ impl Node {
             }
         }
         if let (&OldVolume::Position(index), "", Ok(None)) = (volume, directory, &label) {
-            return Ok(BTreeSet::from_iter(self.describe_unlabelled_member(io, index).await));
+            return Ok(BTreeSet::from_iter(match self.cluster.find_local_role(index) {
+                Some(_) => self.describe_unlabelled_member(io, index).await,
+                None => self.describe_unlabelled_spare(io, index).await?,
+            }));
         }
         let label_error = match label {
             Ok(Some(label)) => {
@@ -199,17 +237,8 @@ impl Node {
             *is_used = true;
             opening.clone()
         };
-        let open = || async {
-            // The errors of a call describe the disk's files, so these must differ from them.
-            let unmounted = DiskError::NotServing(DiskState::Unmounted);
-            let io = self.access_volume(&disk.volume).map_err(|_| unmounted.clone())?;
-            let found =
-                self.identify_old_disk(&io, &disk.volume, &disk.directory, Origin::AnyCluster);
-            if !found.await?.contains(disk) {
-                return Err(unmounted);
-            }
-            Ok(ReadOnlyDisk::new(io, &disk.directory))
-        };
+        let open =
+            || async { Ok(ReadOnlyDisk::new(self.access_old_disk(disk).await?, &disk.directory)) };
         opening.get_or_try_init(open).await.cloned()
     }
 }
@@ -287,7 +316,12 @@ impl NodeHandler<ListOldShards> for Node {
 
 impl NodeHandler<ListOldFiles> for Node {
     async fn handle_call(self: &Arc<Self>, call: ListOldFiles) -> DiskResult<Inventory> {
-        self.open_old_disk(&call.disk).await?.get_inventory(call.upload).await
+        let inventory = self.open_old_disk(&call.disk).await?.get_inventory(call.upload).await?;
+        if inventory == Inventory::default() {
+            // A disk that was unmounted since its opening lists nothing either, which proves no loss.
+            self.access_old_disk(&call.disk).await?;
+        }
+        Ok(inventory)
     }
 }
 

@@ -21,6 +21,7 @@ mod catch_up;
 mod checks;
 mod claims;
 mod deletion;
+mod former_disks;
 mod handler;
 mod hints;
 mod index_scan;

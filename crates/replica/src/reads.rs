@@ -43,7 +43,10 @@ impl DiskHandler<ListReadableFiles> for Replica {
 
 impl DiskHandler<ReadManifest> for Replica {
     async fn handle_call(self: &Arc<Self>, call: ReadManifest) -> DiskResult<Bytes> {
-        self.disk.read_manifest(call.upload, call.hash).await
+        match self.disk.read_manifest(call.upload, call.hash).await {
+            Err(DiskError::NotFound) => self.read_former_manifest(call.upload, call.hash).await,
+            result => result,
+        }
     }
 }
 
@@ -54,8 +57,14 @@ impl Replica {
             return Err(DiskError::InvalidArgument(format!("shard range {range:?}")));
         }
         let load = self.disk.get_report().load;
-        let _guard = self.read_limits.acquire_lock(class, range.end - range.start, load).await;
-        let result = self.disk.read_shard(upload, &part, range, class).await;
+        let guard = self.read_limits.acquire_lock(class, range.end - range.start, load).await;
+        let mut result = self.disk.read_shard(upload, &part, range.clone(), class).await;
+        drop(guard);
+        if let Err(DiskError::NotFound) = result {
+            // Boxed, so that the future of every other read stays small.
+            let blocks = Box::pin(self.read_former_shard(upload, &part, range)).await;
+            result = blocks.map(FileBytes::Copied);
+        }
         // Shards are immutable, but only a disk that has caught up may say what it lacks.
         result.or_else(|error| self.disk.check_serving().and(Err(error)))
     }

@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::active_uploads::ActiveUploads;
+use crate::former_disks::FormerDisks;
 use crate::hints::offers::HintOffers;
 use crate::proposer_queues::ProposerQueues;
 use crate::read_limits::ReadLimits;
-use crate::shard_copy::FormerDisks;
+use crate::shard_copy::ShardCopies;
 use crate::state::{Activity, Backlog, Claims, DiskHedging, IncomingShard};
 use crate::upload_load::SpeedProbe;
 
@@ -41,6 +42,7 @@ pub struct Replica {
     name: String,
     directory: Option<String>,
     pub(crate) former_disks: FormerDisks,
+    pub(crate) shard_copies: ShardCopies,
     pub opened_at: Instant,
     pub environment: Environment,
     pub config: Arc<StoreConfig>,
@@ -76,6 +78,7 @@ impl Replica {
             config: set.config.clone(),
             workers: Workers::for_disk(&name, directory.as_deref()),
             former_disks: FormerDisks::default(),
+            shard_copies: ShardCopies::default(),
             name,
             directory,
             epoch,

@@ -13,17 +13,14 @@ use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{Claim, FindOldDisks, OldDisk, OldVolume, ReadOldShard};
 use barrow_set_client::{CallError, SetClient};
 use barrow_types::{DiskId, MemberIndex, PartInfo, PartNumber, UploadRef, mark_rare_branch};
-use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::replica::Replica;
 
 /// One read takes a whole shard of a usual part, so that a hard disk seeks once for it.
 const WINDOW_BYTES: u64 = 12 << 20;
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
-const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// A claim waits this long for the copy, which is well within the timeout of its call.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough to keep the source busy between a reply and the next call.
@@ -140,13 +137,9 @@ fn flatten_reply<T>(reply: Result<DiskResult<T>, CallError>) -> Result<T, CopyEr
     reply.and_then(|result| Ok(result?)).map_err(CopyError::Source)
 }
 
-/// The disks that had a replica's member before it.
+/// The copies that a replica makes from its former disks.
 #[derive(Default)]
-pub struct FormerDisks {
-    /// Those that have answered the last search with the member's label.
-    sources: Mutex<Vec<OldDisk>>,
-    search_requested: Notify,
-    first_search_finished: SetOnce<()>,
+pub struct ShardCopies {
     reads: SourceReads,
     /// The parts whose copy has failed after its claim was answered. Their next claim is granted.
     unreported_failures: Mutex<BTreeSet<(UploadRef, PartNumber)>>,
@@ -154,27 +147,8 @@ pub struct FormerDisks {
 
 impl Replica {
     fn get_copier(&self) -> ShardCopier<'_> {
-        let reads = &self.former_disks.reads;
+        let reads = &self.shard_copies.reads;
         ShardCopier { set: &self.set, member: self.member, disk: &self.disk, reads }
-    }
-
-    /// Looks for the member's former disks at the opening, and again while shards are claimed.
-    pub(crate) async fn search_former_disks(self: Arc<Self>) {
-        let (state, copier) = (&self.former_disks, self.get_copier());
-        loop {
-            let positions = self.set.list_former_disks(self.member).into_iter();
-            let searches = positions.map(|disk| timeout(SEARCH_TIMEOUT, copier.find_source(disk)));
-            let sources: Vec<_> =
-                join_all(searches).await.into_iter().flatten().flatten().collect();
-            let previous = std::mem::replace(&mut *state.sources.lock(), sources.clone());
-            let is_first_search = state.first_search_finished.set(()).is_ok();
-            if !is_first_search && sources.iter().any(|source| !previous.contains(source)) {
-                // The repairs that have failed for lack of shards may succeed now.
-                self.repair_listener.request_inventory();
-            }
-            sleep(SEARCH_INTERVAL).await;
-            state.search_requested.notified().await;
-        }
     }
 
     /// Answers a granted claim on the shard of `part` by copying it, if a former disk has it.
@@ -184,12 +158,9 @@ impl Replica {
         upload: UploadRef,
         part: PartInfo,
     ) -> Claim {
-        let state = &self.former_disks;
-        state.search_requested.notify_one();
-        state.first_search_finished.wait().await;
-        let sources = state.sources.lock().clone();
+        let (state, search) = (&self.shard_copies, self.get_former_disks().await);
         let number = part.number;
-        if sources.is_empty()
+        if search.found.is_empty()
             || state.reads.has_late_read()
             || state.unreported_failures.lock().remove(&(upload, number))
         {
@@ -199,9 +170,9 @@ impl Replica {
         // The task outlives the claim if the shard is large, or the source slow.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.environment.spawn_task(async move {
-            let is_copied = replica.copy_from_any_source(&sources, upload, part).await;
+            let is_copied = replica.copy_from_any_source(&search.found, upload, part).await;
             if sender.send(is_copied).is_err() && !is_copied {
-                replica.former_disks.unreported_failures.lock().insert((upload, number));
+                replica.shard_copies.unreported_failures.lock().insert((upload, number));
             }
         });
         tokio::select! {

@@ -15,6 +15,7 @@
 //! | `write` | One attempt to write a part, and the resolution of all attempts |
 //! | `hints` | The shards that a member has missed, until they are delivered |
 //! | `read` | Byte ranges from any 8 members |
+//! | `old_disks` | The files of a set that are not on its members |
 //! | `rebuild` | Shards from 8 others |
 //! | `resources` | The memory budgets, caches and locks that all sets of a node share |
 //! | `retry` | The backoff and the deadline of retry loops |
@@ -32,6 +33,7 @@ mod health;
 mod hints;
 mod liveness;
 mod nodes;
+mod old_disks;
 mod peer_clocks;
 mod queue;
 mod read;
@@ -53,6 +55,7 @@ pub use health::{
     MIN_LAG, MIN_RATE_RATIO, SetHealth, compute_median, compute_median_estimate,
     compute_rate_ratio, is_lagging,
 };
+pub use old_disks::{OldDiskSearch, SilentDisk};
 pub use peer_clocks::PeerClocks;
 pub use read::window::MAX_WINDOW_BYTES;
 pub use read::{ObjectStream, PartCheck};

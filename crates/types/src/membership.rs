@@ -36,6 +36,9 @@ pub enum MoveCause {
     Tolerance,
     /// `barrow admin create-sets` needs the disk for a new set, or has given it a member of one.
     NewSet,
+    /// An operator has drained the source while it did not answer, and so has given up its files. It
+    /// replaces any other cause of the same move, so it must compare greatest.
+    Abandonment,
 }
 
 impl MoveCause {
@@ -47,7 +50,7 @@ impl MoveCause {
 
     /// Returns whether an operator has asked for the move, so that no suspension applies to it.
     pub fn is_requested(self) -> bool {
-        matches!(self, Self::Drain | Self::NewSet)
+        matches!(self, Self::Drain | Self::NewSet | Self::Abandonment)
     }
 }
 
@@ -136,6 +139,20 @@ impl Membership {
         self.remove_obsolete_moves();
     }
 
+    /// Returns whether an operator has given up the files that `disk` has of its last member.
+    pub fn is_abandoned(&self, disk: DiskId) -> bool {
+        let is_abandonment = |it: &Move| it.source == disk && it.cause == MoveCause::Abandonment;
+        self.find_disk_move(disk).is_some_and(is_abandonment)
+    }
+
+    /// Gives up the files of `disk`, if a member has left it. Only the register that decides moves may do
+    /// so, and only with [`Feature::ABANDONED_DISKS`](crate::version::Feature::ABANDONED_DISKS).
+    pub fn abandon_disk(&mut self, disk: DiskId) {
+        let departure = self.list_departures().find(|entry| entry.source == disk).copied();
+        self.0.extend(departure.map(|entry| Move { cause: MoveCause::Abandonment, ..entry }));
+        self.remove_obsolete_moves();
+    }
+
     /// Adds the moves of `other`, and returns whether that has changed anything.
     pub fn merge_membership(&mut self, other: &Self) -> bool {
         if other.0.is_subset(&self.0) {
@@ -186,6 +203,23 @@ mod tests {
         assert_eq!(latest.list_moves().count(), 2);
         assert_eq!(latest.get_set_epoch(SetId(0)), 6);
         assert_eq!(latest.list_former_disks(SetId(0), 3), [1, 0].map(create_disk));
+    }
+
+    #[test]
+    fn abandonment_outlasts_a_merge_and_ends_with_the_next_member_of_its_disk() {
+        let history = move_along(&[0, 1, 2, 0]);
+        let mut abandoned = history[1].clone();
+        [0, 2].into_iter().for_each(|node| abandoned.abandon_disk(create_disk(node)));
+        assert!(!abandoned.merge_membership(&history[1]));
+        assert_eq!(
+            [0, 1, 2].map(|it| abandoned.is_abandoned(create_disk(it))),
+            [true, false, false]
+        );
+        assert_eq!(abandoned.list_former_disks(SetId(0), 3), [1, 0].map(create_disk));
+        let mut merged = history[1].clone();
+        assert!(merged.merge_membership(&abandoned) && merged == abandoned);
+        merged.merge_membership(&history[2]);
+        assert!(!merged.is_abandoned(create_disk(0)));
     }
 
     #[test]

@@ -26,14 +26,14 @@ pub struct Feature {
 }
 
 impl Feature {
-    // Each feature is a documented constant: `pub const NAME: Self = Self { first_version: 6 };`
-
     /// The marker of a drain's copy names the generation of its set.
     pub const COPY_GENERATIONS: Self = Self { first_version: 6 };
     /// The message that erases the old data of one set, on a disk of any set.
     pub const ERASURE_BY_SET: Self = Self { first_version: 6 };
     /// Versions have the stamps of replication, and its rules have epochs.
     pub const REPLICATION_STAMPS: Self = Self { first_version: 6 };
+    /// A move may have the cause [`Abandonment`](crate::MoveCause::Abandonment).
+    pub const ABANDONED_DISKS: Self = Self { first_version: 6 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

@@ -14,6 +14,7 @@
 //! | `checks` | Compares answers with the drives, and waits for convergence | Call it from `run` |
 //! | `lost_sets` | A final phase that loses, resets and salvages whole sets | |
 //! | `moves` | A final phase in which members move to spares | |
+//! | `slow_refills` | A phase in which members move again before their spares are filled | |
 //! | `run` | The phases of a seed | |
 //!
 //! Each seed draws its own cluster, small limits and subset of the operations, and each of its
@@ -31,10 +32,11 @@ mod operations;
 mod run;
 #[cfg(test)]
 mod scheduled;
+mod slow_refills;
 mod wait;
 mod workload;
 mod world;
 
 pub use batch::{Batch, BatchResult, list_branches_by_hit_count};
 pub use model::get_undecided_search_count;
-pub use run::{SURVIVOR_SEEDS, run_seed};
+pub use run::{FIRST_SLOW_REFILL_SEED, SURVIVOR_SEEDS, run_seed};

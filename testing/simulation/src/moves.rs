@@ -15,12 +15,16 @@ use barrow_types::{MoveCause, SET_SIZE};
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::checks::convergence::{check_convergence, list_stored_objects, wait_until_readable};
+use crate::checks::convergence::{
+    StoredObject, check_convergence, list_stored_objects, wait_until_readable,
+};
+use crate::checks::lost_objects::FileCopies;
 use crate::checks::survivors::check_eight_survivors;
 use crate::client::send_request;
 use crate::faults::inject_transient_faults;
 use crate::operations::OperationMix;
 use crate::operations::buckets::create_bucket;
+use crate::operations::get::{ReadOutcome, head_version};
 use crate::operations::status::get_status;
 use crate::operations::upload::old_formats::abort_interrupted_uploads;
 use crate::wait::{wait_for_answer, wait_until};
@@ -63,7 +67,22 @@ pub async fn check_moves(workload: &Workload<'_>) -> Result<()> {
         list_stored_objects(workload).await
     });
     for object in objects.await? {
-        wait_until_readable(workload, object.key, Some(object.id)).await?;
+        let StoredObject { key, id, info } = &object;
+        wait_until_readable(workload, key, Some(*id)).await?;
+        wait_until("the members have 8 shards, or the object is gone", async || {
+            let copies = FileCopies::from_drives(
+                world.find_set(&key.name, info.upload_id),
+                &key.name,
+                info,
+            )?;
+            let is_done = copies.is_repairable()
+                || match head_version(workload, key, Some(*id)).await? {
+                    ReadOutcome::Found(current) => current.upload_id != info.upload_id,
+                    outcome => matches!(outcome, ReadOutcome::NotFound),
+                };
+            Ok(is_done.then_some(()).context("former disks serve it"))
+        })
+        .await?;
     }
     let objects = check_convergence(workload).await?;
     workload.check_replies()?;
@@ -141,7 +160,7 @@ async fn create_sets(world: &World) {
 
 /// Waits until every member is in service and no move is pending. The operator ends a suspension,
 /// replaces the drives that have failed, and gives up the drains and sets that lack usable spares.
-async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
+pub async fn wait_until_settled(workload: &Workload<'_>) -> Result<()> {
     let world = workload.world;
     wait_until("all moves have finished", async || {
         let Some(status) = get_status(workload).await?.filter(|status| status.moves.is_current)

@@ -43,6 +43,7 @@ use crate::operations::settings::{Setting, change_object_lock, change_rules, cha
 use crate::operations::status::{check_status_after_faults, get_status};
 use crate::operations::upload::interruptions::check_interrupted_parts;
 use crate::operations::upload::upload_master;
+use crate::slow_refills::check_slow_refills;
 use crate::wait::{wait_for_answer, wait_until};
 use crate::workload::Workload;
 use crate::world::{Parameters, Random, World};
@@ -51,6 +52,8 @@ use crate::world::{Parameters, Random, World};
 pub const SURVIVOR_SEEDS: Range<u64> = 1_000_000_000..1_000_000_300;
 /// The seeds from this one on all end with moves of members.
 const FIRST_MOVE_SEED: u64 = 2_000_000_000;
+/// The seeds from this one on have no rounds, and move members faster than repair fills them.
+pub const FIRST_SLOW_REFILL_SEED: u64 = 3_000_000_000;
 
 const ROUND_WINDOWS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30)];
@@ -62,7 +65,7 @@ const FAULT_PHASE_TIMEOUT: Duration = Duration::from_mins(20);
 pub fn run_seed(seed: u64) -> Result<u64> {
     run_in_world(
         seed,
-        |_| {},
+        |parameters| parameters.has_old_programs &= seed < FIRST_SLOW_REFILL_SEED,
         async |world| {
             run_phases(&Workload::generate(world), seed).await?;
             Ok(world.random.generate_u64())
@@ -96,10 +99,14 @@ pub fn run_in_world<T>(
     })
 }
 
-async fn run_phases(workload: &Workload<'_>, seed: u64) -> Result<()> {
+async fn run_phases<'a>(workload: &'a Workload<'a>, seed: u64) -> Result<()> {
     let is_survivor_seed = SURVIVOR_SEEDS.contains(&seed);
     let (world, random) = (workload.world, &workload.world.random);
     prepare_cluster(workload).await?;
+    if seed >= FIRST_SLOW_REFILL_SEED {
+        Box::pin(check_slow_refills(workload)).await?;
+        return workload.check_replies();
+    }
     if is_survivor_seed || random.generate_bool(0.1) {
         check_addressing(world, world.choose_node()).await?;
     }

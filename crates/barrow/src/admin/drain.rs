@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use barrow_admin::calls::GetClusterStatus;
+use barrow_admin::retirement::FindSalvageSources;
 use barrow_admin::{ControlDrains, SuspendSpares};
+use barrow_maintenance::SalvageSource;
 use barrow_protocol::reports::{ClusterStatus, Departure, DrainStatus, Health};
 use clap::Args;
 use indicatif::ProgressBar;
@@ -36,16 +38,20 @@ pub struct DrainArguments {
 pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
     let DrainArguments { names, wait, cancel, config } = arguments;
     let config = config.load_config()?;
-    for name in &names {
-        let is_known = config.map.find_node(name).is_some() || config.find_disk(name).is_some();
-        ensure!(is_known, "{} has no disk or node named {name:?}", config.path.display());
-    }
+    // Status has the canonical ids, so `store7/disk03` would match none of its disks.
+    let normalize_name = |name: String| match config.find_disk(&name) {
+        _ if config.map.find_node(&name).is_some() => Ok(name),
+        Some(disk) => Ok(config.map.get_disk_name(disk)),
+        None => bail!("{} has no disk or node named {name:?}", config.path.display()),
+    };
+    let names: Vec<_> = names.into_iter().map(normalize_name).collect::<Result<_>>()?;
     let client = AdminClient::new(&config)?;
     client.call_cluster(&ControlDrains { names: names.clone(), is_cancellation: cancel }).await?;
     if cancel {
         println!("No further member moves off {}.", names.join(", "));
     } else if wait {
         wait_for_drains(&client, &names).await?;
+        check_for_old_data(&client, &names).await?;
         println!("Other disks hold everything. You can switch off {}.", names.join(", "));
     } else {
         println!("The drain has started. `barrow admin status` shows its progress.");
@@ -84,12 +90,30 @@ async fn wait_for_drains(client: &AdminClient, names: &[String]) -> Result<()> {
     }
 }
 
+fn is_disk_selected(names: &[String], disk: &str) -> bool {
+    let node = disk.rsplit_once('/').map(|(node, _)| node);
+    names.iter().any(|name| name == disk || Some(name.as_str()) == node)
+}
+
+/// Fails if one of `names` has data from before a reset, which a drain does not copy.
+async fn check_for_old_data(client: &AdminClient, names: &[String]) -> Result<()> {
+    let found = client.call_cluster(&FindSalvageSources { paths: Vec::new() }).await?;
+    for SalvageSource { set, locations, .. } in &found.sources {
+        if let Some(disk) = locations.iter().find(|disk| is_disk_selected(names, disk)) {
+            bail!(
+                "the members have moved, but keep {disk}: it has data from before the reset of set \
+                 {set}, which no drain copies. Salvage what you need, and then run `barrow admin \
+                 erase-retired {set}` or empty the disk",
+                set = set.0
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Fails if the drain of `names` cannot finish without an operator.
 fn list_remaining_work(status: &ClusterStatus, names: &[String]) -> Result<Vec<String>> {
-    let is_selected = |disk: &str| {
-        let node = disk.rsplit_once('/').map(|(node, _)| node);
-        names.iter().any(|name| name == disk || Some(name.as_str()) == node)
-    };
+    let is_selected = |disk: &str| is_disk_selected(names, disk);
     if !status.moves.is_current {
         return Ok(vec!["the sets that decide all moves do not answer".to_owned()]);
     }

@@ -171,15 +171,25 @@ pub async fn delete_lost_objects(arguments: DeleteLostArguments) -> Result<ExitC
     let mut output = io::stdout();
     while let Some((result, name)) = results.next().await {
         deleted_count += usize::from(matches!(result, Ok(LostObjectDeletion::Deleted)));
-        failed_count += usize::from(matches!(
+        failed_count += usize::from(!matches!(
             result,
-            Ok(LostObjectDeletion::Unproven | LostObjectDeletion::Locked) | Err(_)
+            Ok(LostObjectDeletion::Deleted
+                | LostObjectDeletion::Changed
+                | LostObjectDeletion::Readable)
         ));
         let outcome = match result {
             Ok(LostObjectDeletion::Deleted) => "deleted".to_owned(),
             Ok(LostObjectDeletion::Changed) => "skipped: it was replaced or deleted".to_owned(),
             Ok(LostObjectDeletion::Readable) => "kept: it is readable".to_owned(),
             Ok(LostObjectDeletion::Unproven) => "kept: unavailable disks may have it".to_owned(),
+            Ok(LostObjectDeletion::SilentOldDisks(disks)) => format!(
+                "kept: unavailable disks may have it; bring back {}, or give up a dead one with \
+                 `barrow admin drain`",
+                disks.join(", ")
+            ),
+            Ok(LostObjectDeletion::Salvageable(disks)) => {
+                format!("kept: `barrow admin salvage` can restore it from {}", disks.join(", "))
+            }
             Ok(LostObjectDeletion::Locked) => "kept: object lock protects it".to_owned(),
             Err(error) => format!("failed: {error:#}"),
         };

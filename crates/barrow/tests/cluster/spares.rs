@@ -183,9 +183,13 @@ async fn returned_disk_restores_masters_that_have_too_few_other_shards() -> Resu
     })
     .await?;
 
+    // The member would otherwise move back to its node.
+    cluster.run_command(&["admin", "suspend-spares"]).await?;
+    let expected = cluster.nodes[11].disks[0].find_files("shard").len();
     cluster.start_node(11).await?;
-    cluster.wait_until_healthy().await?;
-    assert!(cluster.get_metrics().await?.sum_values("barrow_shards_copied_total") >= 12.0);
+    let target = wait_for_takeover(&cluster, "node11/disk0").await?;
+    // Each shard is copied, or else rebuilt from 8 that include the returned one.
+    assert_eq!((cluster.find_disk(&target)?.find_files("shard").len(), expected), (12, 12));
     verify_masters(&cluster).await
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use barrow_disk::{DiskReport, DiskState, IoClass};
+use barrow_disk::{DiskReport, DiskState, Inventory, IoClass};
 use barrow_gateway::{LocatedKey, OpenObject};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{Ping, ReadCopies, VerifyManifest, VerifyRegister, VerifyShard};
@@ -45,7 +45,10 @@ impl Administration {
                 let upload = key.get_upload_ref(object.upload_id);
                 match has_undecodable_part(set, upload, *manifest).await? {
                     true => MemberSet::EMPTY,
-                    false => exclude_replaced_disks(set, holders).await,
+                    false => {
+                        let recorded = exclude_replaced_disks(set, holders).await;
+                        recorded - find_incomplete_members(set, upload, *manifest).await
+                    }
                 }
             }
         };
@@ -269,6 +272,23 @@ async fn has_undecodable_part(
     let recorded = set.read_undecodable_parts(upload).await?;
     Ok(!recorded.is_empty()
         && set.load_manifest(upload, hash).await?.parts.iter().any(|it| recorded.contains(it)))
+}
+
+/// Returns the members that answer without the manifest `hash`, or without one of its shards. A record
+/// keeps naming such a holder until repair has restored its files.
+async fn find_incomplete_members(
+    set: &SetClient,
+    upload: UploadRef,
+    hash: ManifestHash,
+) -> MemberSet {
+    let manifest = set.load_manifest(upload, hash).await.ok();
+    let parts = manifest.as_ref().map_or(&[][..], |manifest| &manifest.parts);
+    let is_complete = |files: &Inventory| {
+        files.manifests.contains(&hash)
+            && parts.iter().all(|part| files.committed.binary_search(part).is_ok())
+    };
+    let inventories = set.list_member_files(upload).await.into_iter();
+    inventories.filter(|(_, files)| !is_complete(files)).map(|(member, _)| member).collect()
 }
 
 /// Returns the recorded holders, except those that answer with another incarnation.

@@ -1,25 +1,29 @@
 //! Lists every object and open upload that is lost or at risk, and deletes lost objects.
 
+use std::collections::BTreeSet;
+
 use barrow_disk::DiskState;
 use barrow_gateway::AuditedDeletion;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{ListKeysAtRisk, RiskCursor, RiskPage};
+use barrow_protocol::messages::{ListKeysAtRisk, OldDisk, RiskCursor, RiskPage};
 use barrow_protocol::records::{DeleteRequest, KeyRecord, Version};
 use barrow_protocol::reports::{Availability, KeyAtRisk};
-use barrow_set_client::SetClient;
-use barrow_types::{ObjectKey, READ_QUORUM, RegisterId, SetId, UploadId, UploadRef, VersionId};
+use barrow_set_client::{OldDiskSearch, SetClient};
+use barrow_types::{
+    MemberSet, ObjectInfo, ObjectKey, READ_QUORUM, RegisterId, SetId, UploadId, UploadRef,
+    VersionId,
+};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::Administration;
 use super::responsive::Reporters;
-use crate::moves::former_disks::FormerDisks;
 
 const CHECK_CONCURRENCY: usize = 16;
 
 /// What [`Administration::delete_lost_object`] did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LostObjectDeletion {
     Deleted,
     /// The object has been deleted, or replaced without versioning.
@@ -27,6 +31,10 @@ pub enum LostObjectDeletion {
     Readable,
     /// Disks that may have the object do not answer.
     Unproven,
+    /// These disks have no member and do not answer, and the object's shards may be on them.
+    SilentOldDisks(Vec<String>),
+    /// `barrow admin salvage` may restore it from the data that these disks keep.
+    Salvageable(Vec<String>),
     /// A legal hold or a compliance retention keeps what remains, in case an old disk returns.
     Locked,
 }
@@ -66,10 +74,8 @@ impl Administration {
         let no_quorum = StoreError::NoQuorum { set: id, available_count: 0, required_count: 1 };
         let (mut page, live_count) = page.ok_or(no_quorum)?;
         if live_count + read_only_count >= READ_QUORUM {
-            let former = &match page.objects.is_empty() {
-                true => FormerDisks::default(),
-                false => self.find_former_disks(&set).await,
-            };
+            let searched = if page.objects.is_empty() { MemberSet::EMPTY } else { MemberSet::ALL };
+            let former = &set.search_former_disks(searched).await;
             let checks = stream::iter(page.objects)
                 .map(|object| self.check_object(&set, former, object, may_lack_records));
             let objects: Vec<_> = checks.buffered(CHECK_CONCURRENCY).collect().await;
@@ -94,16 +100,10 @@ impl Administration {
         let Some(Version { label, object: Some(object), .. }) = version else {
             return Ok(LostObjectDeletion::Changed);
         };
-        match located.set.confirm_availability(located.register, &object).await {
-            Availability::Readable => return Ok(LostObjectDeletion::Readable),
-            Availability::Unavailable => return Ok(LostObjectDeletion::Unproven),
-            Availability::Lost => {}
-        }
-        // Without set 0, fewer disks are known as drained, which only keeps more objects.
-        self.attempt_move_refresh().await;
-        let former = self.find_former_disks(&located.set).await;
-        if self.may_be_restored(&located.set, &former, located.register, &object).await {
-            return Ok(LostObjectDeletion::Unproven);
+        if let Some(refusal) =
+            self.find_remaining_source(&located.set, located.register, &object).await
+        {
+            return Ok(refusal);
         }
         // Files also disappear with a version that is deleted meanwhile.
         if located.set.read_version(located.get_upload_ref(id)).await?.is_none() {
@@ -136,12 +136,52 @@ impl Administration {
         Ok(LostObjectDeletion::Deleted)
     }
 
+    /// Returns why `object` must be kept, unless no disk of the cluster can restore it.
+    async fn find_remaining_source(
+        &self,
+        set: &SetClient,
+        register: RegisterId,
+        object: &ObjectInfo,
+    ) -> Option<LostObjectDeletion> {
+        // With older moves, fewer disks are known as given up, which only keeps more objects.
+        self.attempt_move_refresh().await;
+        let availability = set.confirm_availability(register, object).await;
+        if availability == Availability::Readable {
+            return Some(LostObjectDeletion::Readable);
+        }
+        let mut search = self.cluster.search_old_disks(set).await;
+        let is_member = |disk| set.get_disks().contains(&disk);
+        // The members report their own files, and know which of those they have yet to check.
+        search.found.retain(|old| {
+            let is_live = old.generation == set.generation && old.directory.is_empty();
+            old.set == set.id && !(is_live && old.get_position().is_some_and(is_member))
+        });
+        let map = self.cluster.get_largest_map();
+        if availability == Availability::Lost {
+            let with_old_data = set.check_availability_with(register, object, &search).await;
+            if with_old_data == Availability::Lost {
+                return None;
+            }
+            if with_old_data == Availability::Readable {
+                let disks =
+                    BTreeSet::from_iter(search.found.iter().flat_map(OldDisk::get_position));
+                let names = disks.into_iter().map(|disk| map.get_disk_name(disk));
+                return Some(LostObjectDeletion::Salvageable(names.collect()));
+            }
+        }
+        let silent = search.silent.iter().map(|it| it.disk).filter(|&disk| !is_member(disk));
+        Some(match Vec::from_iter(silent.map(|disk| map.get_disk_name(disk))) {
+            names if names.is_empty() => LostObjectDeletion::Unproven,
+            names => LostObjectDeletion::SilentOldDisks(names),
+        })
+    }
+
     /// Fewer than 8 holders prove no loss: the other members may each lack another part. Returns
     /// `None` if the object has been deleted.
     async fn check_object(
         &self,
         set: &SetClient,
-        former: &FormerDisks,
+        former: &OldDiskSearch,
         mut entry: KeyAtRisk,
         may_lack_records: bool,
     ) -> Option<KeyAtRisk> {
@@ -161,12 +201,7 @@ impl Administration {
             }
         } else if let Ok(object) = read_object.await {
             let object = object?;
-            entry.availability = set.check_availability(register, &object).await;
-            if entry.availability == Availability::Lost
-                && self.may_be_restored(set, former, register, &object).await
-            {
-                entry.availability = Availability::Unavailable;
-            }
+            entry.availability = set.check_availability_with(register, &object, former).await;
             if entry.has_undecodable_part() {
                 entry.availability = entry.availability.max(Availability::Unavailable);
             }

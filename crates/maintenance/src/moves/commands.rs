@@ -7,7 +7,8 @@ use barrow_protocol::StoreError;
 use barrow_protocol::records::MoveRecord;
 use barrow_protocol::reports::{NodeStatus, SpareState};
 use barrow_set_client::Retry;
-use barrow_types::{DiskId, MoveCause, MoveEpoch, NodeId};
+use barrow_types::version::Feature;
+use barrow_types::{DiskId, MemberSet, MoveCause, MoveEpoch, NodeId, SetId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -59,9 +60,11 @@ impl Administration {
     }
 
     /// Reserves a spare for each member of `selection`, or for none. A member whose disk cannot be
-    /// read moves at once, because nothing can be copied. The call can be repeated.
+    /// read moves at once, because nothing can be copied. Such a disk is given up, also if its member has
+    /// left it earlier. The call can be repeated.
     pub async fn start_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
-        self.commit_command(|survey, _| plan_drains(survey, selection)).await
+        let may_abandon = || self.cluster.versions.has_feature(Feature::ABANDONED_DISKS);
+        self.commit_command(|survey, _| plan_drains(survey, selection, may_abandon())).await
     }
 
     /// Removes all of `nodes` from the cluster for good, or none. The call can be repeated.
@@ -101,6 +104,12 @@ impl Administration {
                 pause.map_err(|_| MoveError::Refused { reasons })?;
                 continue;
             }
+            let reasons = self.list_needed_nodes(&survey, &plan).await;
+            if !reasons.is_empty() {
+                let pause = retry.wait_for_delay(RECHECK_INTERVAL, StoreError::Contended).await;
+                pause.map_err(|_| MoveError::RemovalRefused { reasons, is_refilling: false })?;
+                continue;
+            }
             match self.commit_plan(&survey, &plan).await {
                 Err(error @ StoreError::Contended) => retry.wait_for_next_attempt(error).await?,
                 result => return Ok(result?),
@@ -136,6 +145,26 @@ impl Administration {
         join_all(checks).await.into_iter().flatten().collect()
     }
 
+    /// Describes the nodes that `plan` removes, and whose vacated disks an open upload may need. A new
+    /// disk counts as refilled once it lacks no object, whatever parts it lacks.
+    async fn list_needed_nodes(&self, survey: &Survey, plan: &MoveRecord) -> Vec<String> {
+        let removed = &plan.removed_nodes - &survey.record.removed_nodes;
+        let departures = plan.membership.list_departures();
+        let sources = departures.map(|entry| (entry.source.node, entry.set));
+        let sources = BTreeSet::from_iter(sources.filter(|(node, _)| removed.contains(node)));
+        let check_source = async |(node, set): (NodeId, SetId)| {
+            (!self.are_parts_readable_without(set, MemberSet::EMPTY).await).then(|| {
+                format!(
+                    "an open upload of set {} may need the shards on {}; bring that node back, or \
+                     abort the uploads that `barrow admin at-risk` lists",
+                    set.0,
+                    survey.map.get_node(node).name
+                )
+            })
+        };
+        join_all(sources.into_iter().map(check_source)).await.into_iter().flatten().collect()
+    }
+
     /// Ends the drains of `selection` that are not committed, and lets its nodes take members again.
     pub async fn cancel_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
         let cancel = |record: &mut MoveRecord| {
@@ -149,14 +178,26 @@ impl Administration {
     }
 }
 
-fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord, MoveError> {
+fn plan_drains(
+    survey: &Survey,
+    selection: &DrainSelection,
+    may_abandon: bool,
+) -> Result<MoveRecord, MoveError> {
     let mut plan = Plan::new(survey);
     plan.record.drained_nodes.extend(&selection.nodes);
+    let is_unreadable = |disk: &DiskId| {
+        let state = survey.spares.get(disk).map(|spare| spare.state);
+        matches!(state, None | Some(SpareState::Failed | SpareState::Unmounted))
+    };
+    let vacated = survey.record.membership.list_departures().map(|entry| entry.source);
+    let mut abandoned =
+        Vec::from_iter(vacated.filter(|&disk| selection.contains_disk(disk)).filter(is_unreadable));
     let is_spare = |&&disk: &&DiskId| {
         let state = survey.spares.get(&disk).map(|spare| spare.state);
         let departure = survey.record.membership.find_disk_move(disk);
         survey.find_member(disk).is_none()
             && !plan.record.drained_nodes.contains(&disk.node)
+            && !abandoned.contains(&disk)
             && (departure.is_none_or(|entry| entry.cause.is_source_reusable())
                 || matches!(state, Some(SpareState::Ready | SpareState::Receiving)))
     };
@@ -172,6 +213,7 @@ fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord
     for member in survey.list_members().filter(|member| selection.contains_disk(member.disk)) {
         let result = plan.plan_move(member, MoveCause::Drain).and_then(|planned| {
             if member.is_unreadable() {
+                abandoned.push(member.disk);
                 return plan.check_peers(member).map(|()| plan.record.commit_move(planned));
             }
             plan.record.drains.insert(member.disk, planned);
@@ -181,6 +223,9 @@ fn plan_drains(survey: &Survey, selection: &DrainSelection) -> Result<MoveRecord
             let name = survey.map.get_disk_name(member.disk);
             reasons.push(format!("{name} cannot move: {obstacle}"));
         }
+    }
+    if may_abandon {
+        abandoned.into_iter().for_each(|disk| plan.record.membership.abandon_disk(disk));
     }
     if reasons.is_empty() { Ok(plan.record) } else { Err(MoveError::Refused { reasons }) }
 }
@@ -196,7 +241,7 @@ fn plan_removal(
     let has_refilling_successor = |&node: &NodeId| {
         let departures = record.membership.list_departures().filter(|it| it.source.node == node);
         let mut targets = departures.map(|entry| &survey.sets[entry.set.0 as usize][entry.member]);
-        targets.any(|target| target.is_refilling() && !finished_moves.contains(&target.role.epoch))
+        targets.any(|target| !target.is_refilled() && !finished_moves.contains(&target.role.epoch))
     };
     let find_obstacle = |&node: &NodeId| {
         let members = survey.list_members().map(|member| member.disk);

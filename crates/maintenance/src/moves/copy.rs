@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::copy_garbage::delete_copied_garbage;
 use crate::maintained::MaintainedReplica;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -139,6 +140,7 @@ impl<'a> DrainCopy<'a> {
         };
         let lists = stream::iter(0..=u8::MAX).map(list_prefix).buffered(LISTING_CONCURRENCY);
         let mut uploads = lists.boxed().try_concat().await?;
+        delete_copied_garbage(&self.copier, &uploads).await.map_err(CopyError::Target)?;
         uploads.retain(|upload| !self.finished_uploads.lock().contains(upload));
         // The nonce of a multipart upload begins with the time.
         uploads.sort_unstable_by_key(|&upload| (upload.id.nonce, upload));

@@ -9,16 +9,16 @@
 //! | `commands` | Any node | `drain`, `remove-node`, and the suspension of automatic moves |
 //! | `set_planner` | | Chooses the disks of new sets, without I/O |
 //! | `set_creation` | The mover's node | Adds a set of spares to the map |
-//! | `former_disks` | Any node | Tells whether vacated disks may restore a lost object |
 //! | `report` | Any node | The moves in `barrow admin status` |
 //! | `spare` | Each disk without a member | Checks, fills or erases the disk |
 //! | `copy` | The target of a drain | Copies the source's shards before the move |
+//! | `copy_garbage` | | Deletes the copies of deleted objects |
 //!
 //! `docs/design/moves.md` explains why a move is safe.
 
 pub(crate) mod commands;
 mod copy;
-pub(crate) mod former_disks;
+mod copy_garbage;
 mod mover;
 mod planner;
 mod record;

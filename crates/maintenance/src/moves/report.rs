@@ -9,7 +9,7 @@ use barrow_protocol::records::{MoveRecord, PlannedMove, SetRequest};
 use barrow_protocol::reports::{
     Departure, DrainStatus, Health, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
-use barrow_types::{Membership, Move, READ_QUORUM, SetId, WRITE_QUORUM};
+use barrow_types::{Membership, Move, MoveCause, READ_QUORUM, SetId, WRITE_QUORUM};
 use tokio::time::timeout;
 
 use super::planner::Plan;
@@ -161,7 +161,8 @@ fn describe_departure(survey: &Survey, entry: &Move) -> Option<Departure> {
         disk: survey.map.get_disk_name(entry.source),
         set: entry.set.0,
         target: survey.map.get_disk_name(member.disk),
-        cause: entry.cause,
+        // Reports have only the causes that the tools of every release know.
+        cause: if entry.cause == MoveCause::Abandonment { MoveCause::Drain } else { entry.cause },
         is_refilled: member.is_refilled(),
     })
 }

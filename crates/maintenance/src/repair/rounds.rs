@@ -1,6 +1,7 @@
 //! Decides what a disk repairs next, and how much of it at once.
 
 use std::future::pending;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use barrow_protocol::messages::MissingHolders;
@@ -28,6 +29,9 @@ const SCAN_PAUSE_FACTOR: u32 = 50;
 /// A good disk can seem slow for seconds. One that is slow only because of its repair must have
 /// time to recover before status names it.
 const DEFERRAL_DELAY: Duration = Duration::from_secs(10);
+/// A round gives up the objects with under 8 live holders once this many more of those have failed than
+/// were repaired. Lost objects thus cost a bounded amount of work, however many there are.
+const MAX_FUTILE_ATTEMPT_COUNT: isize = 64;
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
 /// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most a quarter of them. So
 /// many small objects share their register commits, and large ones are finished four at a time.
@@ -60,7 +64,8 @@ async fn run_rounds_in_turn(
             check_urgent_objects(replica, &scan);
         }
         let deadline = started_at + ROUND_DURATION;
-        let round = Round { replica, lane, scan: scan.into(), window, worker, deadline };
+        let (scan, futile_count) = (scan.into(), AtomicIsize::new(0));
+        let round = Round { replica, lane, scan, window, worker, deadline, futile_count };
         let release_turn = async {
             sleep_until(deadline).await;
             turn = None;
@@ -73,6 +78,7 @@ async fn run_rounds_in_turn(
             never = release_turn => never,
         };
         let pause = match task_count {
+            _ if round.is_futile() => MAX_IDLE_PAUSE,
             0 => (started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
             _ => Duration::ZERO,
         };
@@ -149,6 +155,8 @@ pub struct Round<'a> {
     pub window: &'a RebuildWindow,
     worker: &'a Worker,
     pub deadline: Instant,
+    /// Of the attempts on objects with under 8 live holders, those that have failed minus the others.
+    futile_count: AtomicIsize,
 }
 
 impl Round<'_> {
@@ -169,6 +177,10 @@ impl Round<'_> {
 
     fn lacks_sources(&self, register: RegisterId) -> bool {
         self.scan.lock().get_sources(register).len() < READ_QUORUM
+    }
+
+    fn is_futile(&self) -> bool {
+        self.futile_count.load(Relaxed) >= MAX_FUTILE_ATTEMPT_COUNT
     }
 
     /// Follows peers that fail or join during the round, and clients that come and go.
@@ -193,10 +205,11 @@ impl Round<'_> {
                     compute_urgency_key(id, task.pending_bytes, scan, member)
                 });
             }
-            // Every task gets its turn, and those that may succeed now get theirs first.
-            Lane::Retry => {
-                tasks.sort_by_cached_key(|&(id, task)| (self.lacks_sources(id), task.due_at))
-            }
+            // Every task gets its turn, and those that may succeed now get theirs first. Status reports
+            // only a repeated failure, so that repetition must not wait for all other tasks.
+            Lane::Retry => tasks.sort_by_cached_key(|&(id, task)| {
+                (self.lacks_sources(id), !task.has_unreported_failure(), task.due_at)
+            }),
         }
         let task_count = tasks.len();
         let permits = &Semaphore::new(PERMIT_COUNT);
@@ -207,7 +220,7 @@ impl Round<'_> {
             let permit_count =
                 (task.pending_bytes / BYTES_PER_PERMIT).clamp(1, PERMIT_COUNT as u64 / 4);
             let _permits = permits.acquire_many(permit_count as u32).await;
-            if self.may_continue(register) {
+            if self.may_continue(register) && !(self.is_futile() && self.lacks_sources(register)) {
                 self.run_task(register, rank).await;
             }
         };
@@ -216,9 +229,13 @@ impl Round<'_> {
     }
 
     async fn run_task(&self, register: RegisterId, rank: usize) {
+        let lacks_sources = self.lane == Lane::Retry && self.lacks_sources(register);
         let result =
             self.worker.track_step(ObjectRepair::repair_object(self, register, rank)).await;
         self.worker.record_run(result.as_ref());
+        if lacks_sources {
+            self.futile_count.fetch_add(if result.is_ok() { -1 } else { 1 }, Relaxed);
+        }
         let lane = if result.is_ok() { Lane::Regular } else { Lane::Retry };
         match result {
             Ok(Outcome::Unfinished) => {}

@@ -115,6 +115,12 @@ pub struct Task {
     awaits_check: bool,
 }
 
+impl Task {
+    pub fn has_unreported_failure(&self) -> bool {
+        (1..REPORTED_FAILURE_COUNT).contains(&self.attempt_count)
+    }
+}
+
 /// The checks that wait for `audit`, and the callers that wait for them.
 #[derive(Default)]
 pub struct PendingChecks {

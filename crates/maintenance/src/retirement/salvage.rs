@@ -27,12 +27,14 @@ use super::files::{FileSearch, ObjectFiles};
 use super::old_files::OldFiles;
 use super::old_member::{OldMember, describe_location};
 use super::old_set::{OldSet, RecordSource};
-use super::search::SearchResult;
 use crate::administration::Administration;
 
 /// [`Administration::salvage_key`] starts no further part after this long.
 pub(super) const STEP_DURATION: Limit<Duration> =
     Limit::new(Duration::from_secs(10), Duration::ZERO);
+
+/// The sets that are searched at a time. Each search calls every spare.
+const SEARCH_CONCURRENCY: usize = 16;
 
 /// The old disks of one set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,11 +112,12 @@ impl Administration {
     ) -> Result<SalvageSources, RetirementError> {
         let cluster = &self.cluster;
         cluster.refresh_map().await?;
+        self.attempt_move_refresh().await;
         let mut found = self.search_paths(paths, FindDisksOfAnyCluster).await?;
-        for result in
-            join_all(cluster.list_sets().iter().map(|set| self.find_retired_data(set))).await
-        {
-            found.add_result(result);
+        for sets in cluster.list_sets().chunks(SEARCH_CONCURRENCY) {
+            for result in join_all(sets.iter().map(|set| self.find_retired_data(set))).await {
+                found.add_result(result);
+            }
         }
         let mut sources = Vec::new();
         for disks in found.disks.chunk_by(|a, b| a.set == b.set) {
@@ -132,17 +135,6 @@ impl Administration {
             });
         }
         Ok(SalvageSources { sources, failures: found.failures })
-    }
-
-    pub(super) async fn find_retired_data(&self, set: &SetClient) -> SearchResult {
-        let mut result = self.search_positions(set).await;
-        // The members of an overlooked set have the files of its contested keys.
-        if !self.cluster.get_retirements().is_overlooked(set.id) {
-            result
-                .disks
-                .retain(|disk| !disk.directory.is_empty() || disk.generation != set.generation);
-        }
-        result
     }
 
     /// Lists what a salvage would do, from `bucket/key` = `start` on. It changes nothing.

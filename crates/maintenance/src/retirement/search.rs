@@ -3,7 +3,7 @@
 use barrow_disk::DiskResult;
 use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::{FindOldDisks, OldDisk, OldVolume};
-use barrow_set_client::{CallError, SetClient};
+use barrow_set_client::{CallError, OldDiskSearch, SetClient, SilentDisk};
 use barrow_types::NodeId;
 use futures::future::join_all;
 
@@ -33,6 +33,32 @@ impl Administration {
         let calls =
             set.get_disks().map(|disk| (disk.node, FindOldDisks(OldVolume::Position(disk.index))));
         self.search_volumes(calls.into()).await
+    }
+
+    /// Returns the data from before the resets of `set`, on any disk that has or had one of its members.
+    /// Those disks may also have such data of other sets.
+    pub(super) async fn find_retired_data(&self, set: &SetClient) -> SearchResult {
+        let OldDiskSearch { found: mut disks, silent, .. } =
+            self.cluster.search_old_disks(set).await;
+        // The members of an overlooked set have the files of its contested keys.
+        let is_overlooked = self.cluster.get_retirements().is_overlooked(set.id);
+        let is_retired = |disk: &OldDisk| {
+            let is_earlier = disk.has_known_generation() && disk.generation != set.generation;
+            disk.set == set.id && (is_overlooked || is_earlier || !disk.directory.is_empty())
+        };
+        // The copy of a drain has no label, so it may be from either side of a reset.
+        let was_reset = disks.iter().any(is_retired);
+        disks.retain(|disk| match disk.directory.is_empty() {
+            true => {
+                is_retired(disk)
+                    || (was_reset && disk.set == set.id && !disk.has_known_generation())
+            }
+            false => true,
+        });
+        let map = self.cluster.get_largest_map();
+        let describe_failure =
+            |SilentDisk { disk, reason, .. }| format!("{}: {reason}", map.get_disk_name(disk));
+        SearchResult { disks, failures: silent.into_iter().map(describe_failure).collect() }
     }
 
     /// Makes every node look in each of `paths`. Fails if one of those has no disk on any node.

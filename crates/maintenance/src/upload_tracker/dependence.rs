@@ -40,7 +40,7 @@ impl Tracker {
                 Copies {
                     durable: holders - part.unmarked,
                     expected: possible & trusted,
-                    possible: possible | part.get_sources(),
+                    possible: possible | part.get_sources() | part.silent_former,
                 }
             };
             let parts = entry.parts.iter().filter(|part| part.may_precede(barrier));

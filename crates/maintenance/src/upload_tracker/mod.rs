@@ -72,7 +72,10 @@ struct Part {
     unneeded_at: Option<Instant>,
     holders: MemberSet,
     pending: MemberSet,
+    /// Members that serve a discarded shard, or that of a former disk.
     corrupt: MemberSet,
+    /// Members whose former disk may have the shard, but does not serve it now.
+    silent_former: MemberSet,
     /// Holders to which the winner's marker could not be copied.
     unmarked: MemberSet,
     /// Members that together have under 8 intact blocks of some stripe.
@@ -342,8 +345,9 @@ impl Tracker {
             .filter(|_| (respondents - continuous).is_empty());
         // Of two overlapping examinations, the later one may have the older inventory of a member.
         let is_overlapping = entry.recorded_at.replace(Instant::now()) > Some(started_at);
-        let track_part = |&ResolvedPart { ref info, holders, pending, corrupt }| {
+        let track_part = |&ResolvedPart { ref info, holders, pending, corrupt, former }| {
             let attempt = (info.number, info.version);
+            let (corrupt, silent_former) = (corrupt | (former.readable - holders), former.possible);
             let unmarked = missing_markers.get(&info.number).map_or(MemberSet::EMPTY, |it| it.1);
             let index = entry.parts.binary_search_by_key(&attempt, |part| part.attempt);
             if let Ok(index) = index {
@@ -354,6 +358,7 @@ impl Tracker {
                     holders: holders | (known.holders & retained),
                     pending: pending | (known.pending & retained),
                     corrupt: corrupt | (known.corrupt & retained),
+                    silent_former,
                     unmarked: unmarked | (known.unmarked & retained),
                     overdue_at: if has_lost_shard { started_at } else { known.overdue_at },
                     is_committing: started_at < known.arrival.present_at + MIN_RETRY_DELAY,
@@ -380,6 +385,7 @@ impl Tracker {
                 holders,
                 pending,
                 corrupt,
+                silent_former,
                 unmarked,
                 insufficient_sources: MemberSet::EMPTY,
                 overdue_at: stored_at.map_or(started_at, |time| time + LATE_THRESHOLD),
@@ -403,7 +409,10 @@ impl Tracker {
         if entry.changed_since.is_some() || entry.parts.iter().any(is_unsettled) {
             entry.schedule_examination(started_at + MIN_RETRY_DELAY);
         }
-        if entry.parts.iter().any(|part| !part.unmarked.is_empty()) {
+        // No member reports that a former disk has returned, or was given up.
+        let awaits_former_disk =
+            |part: &Part| part.holders.len() < READ_QUORUM && !part.silent_former.is_empty();
+        if entry.parts.iter().any(|part| !part.unmarked.is_empty() || awaits_former_disk(part)) {
             entry.schedule_examination(started_at + MARKER_RETRY_DELAY);
         }
         if parts.iter().all(|part| (respondents - part.holders).is_empty()) {

@@ -105,8 +105,10 @@ impl Tracker {
                 (part.get_sources() & live).len() >= READ_QUORUM
                     && !(examined - part.holders - part.pending).is_empty()
             });
-            let is_lost =
-                |part: &Part| (part.get_sources() | part.pending | !examined).len() < READ_QUORUM;
+            let is_lost = |part: &Part| {
+                (part.get_sources() | part.pending | part.silent_former | !examined).len()
+                    < READ_QUORUM
+            };
             let mut redundancy = UploadRedundancy {
                 key: entry.key.clone(),
                 upload: *upload,

@@ -76,6 +76,7 @@ fn record_examination(
         holders: (0..holder_count).collect(),
         pending: writers - (0..holder_count).collect(),
         corrupt: MemberSet::EMPTY,
+        former: Default::default(),
     };
     let parts: Vec<_> = (1..).zip(holder_counts).map(create_part).collect();
     tracker.record_inventories(

@@ -28,7 +28,8 @@ use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
 use barrow_types::version::NEWEST_VERSION;
 use barrow_types::{
-    Manifest, ManifestFields, PartFields, RegisterId, Retirements, SetGeneration, SetId, UploadRef,
+    Manifest, ManifestFields, MoveCause, PartFields, RegisterId, Retirements, SetGeneration, SetId,
+    UploadRef,
 };
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -135,6 +136,7 @@ fn formats_match_the_golden_file() {
     let epochs = AddressEpochs { set: 300, member: 4 };
     let moved_address = ADDRESS.map(|address| MemberAddress { epochs, ..address });
     digests.add_digest("address of a moved member".to_owned(), &encode_value(&moved_address));
+    digests.add_digest("abandonment of a disk".to_owned(), &encode_value(&MoveCause::Abandonment));
     digests.add_frame::<DeferralRequest>("deferral request");
     digests.add_frame::<Command>("shard command");
     digests.add_frame::<ShardReply>("shard reply");

@@ -131,10 +131,15 @@ impl<'de> Deserializer<'de> for &Sampler {
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         variants: Names,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        // A move of cluster version 5 keeps its bytes. The cause that version 6 appends has its own digest.
+        let variants = match name {
+            "MoveCause" => variants.strip_suffix(&["Abandonment"]).unwrap_or(variants),
+            _ => variants,
+        };
         let index = {
             let mut enums = self.enums.borrow_mut();
             let (visit_count, _) =

@@ -6,8 +6,8 @@ use std::time::Duration;
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk_types::{DiskResult, Inventory};
 use barrow_types::{
-    Incarnation, ManifestHash, MemberIndex, NodeId, PartInfo, RegisterId, SetGeneration, SetId,
-    UploadRef,
+    DiskId, Incarnation, ManifestHash, MemberIndex, NodeId, PartInfo, RegisterId, SetGeneration,
+    SetId, UploadRef,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,12 @@ pub struct OldDisk {
 impl OldDisk {
     pub fn has_known_generation(&self) -> bool {
         self.generation != SetGeneration::INVALID
+    }
+
+    /// Returns `None` for a directory that is no configured disk.
+    pub fn get_position(&self) -> Option<DiskId> {
+        let OldVolume::Position(index) = self.volume else { return None };
+        Some(DiskId { node: self.node, index })
     }
 }
 

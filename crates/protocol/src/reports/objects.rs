@@ -34,7 +34,8 @@ pub struct Inspection {
     pub set: u32,
     /// The 12 disks of the set.
     pub disks: Vec<String>,
-    /// For an object, the disks recorded as holding every part. For an upload, those that do.
+    /// For an object, the recorded holders, except those that answer without its files. For an upload,
+    /// the disks that hold every part.
     pub holders: Vec<String>,
     pub upload_id: String,
     pub size: u64,

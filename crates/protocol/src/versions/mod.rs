@@ -53,6 +53,15 @@ const MIN_REPLACEMENT_COUNTER: u32 = 1_000_000_000;
 /// The counter of a PutObject's attempt, which is the only one of its upload.
 pub const PUT_OBJECT_COUNTER: u32 = MIN_REPLACEMENT_COUNTER - 1;
 
+/// The members whose former disks have the shard of an attempt. Such a shard can be read and copied,
+/// but it is no vote, and does not make its member a holder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FormerShards {
+    pub readable: MemberSet,
+    /// The members with a former disk that is silent, or that has discarded its shard.
+    pub possible: MemberSet,
+}
+
 /// An attempt, and where its shards are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ResolvedPart {
@@ -63,21 +72,28 @@ pub struct ResolvedPart {
     pub pending: MemberSet,
     /// Members that have discarded theirs. Any of its blocks may be intact.
     pub corrupt: MemberSet,
+    /// Empty unless some part of the upload has under 8 holders.
+    pub former: FormerShards,
 }
 
 impl ResolvedPart {
     pub fn new(info: PartInfo, holders: MemberSet, pending: MemberSet) -> Self {
-        Self { info, holders, pending, corrupt: MemberSet::EMPTY }
+        Self { info, holders, pending, corrupt: MemberSet::EMPTY, former: FormerShards::default() }
     }
 
     /// Returns the members from which a rebuild can read.
     pub fn get_sources(&self) -> MemberSet {
-        self.holders | self.corrupt
+        self.holders | self.corrupt | self.former.readable
+    }
+
+    /// Returns the members that serve a shard which is not known to be damaged.
+    pub fn get_intact_sources(&self) -> MemberSet {
+        self.holders | (self.former.readable - self.corrupt)
     }
 
     /// Returns whether the attempt would lack 8 shards even if every `silent` member had one.
     pub fn is_unreadable(&self, silent: MemberSet) -> bool {
-        (self.get_sources() | self.pending | silent).len() < READ_QUORUM
+        (self.get_sources() | self.pending | self.former.possible | silent).len() < READ_QUORUM
     }
 }
 
@@ -134,6 +150,12 @@ impl Resolution {
         }
     }
 
+    /// Returns whether the attempt of some part has under 8 holders.
+    pub fn lacks_holders(&self) -> bool {
+        let mut parts = self.winners.values().chain(self.undecided.values());
+        parts.any(|part| part.holders.len() < READ_QUORUM)
+    }
+
     /// Returns the attempt of part `number` that has won, or may have.
     pub fn find_attempt(&self, number: PartNumber) -> Option<&ResolvedPart> {
         self.winners.get(&number).or(self.undecided.get(&number))
@@ -142,7 +164,9 @@ impl Resolution {
     pub fn list_part(&self, number: PartNumber) -> PartListing<'_> {
         match (self.winners.get(&number), self.undecided.get(&number)) {
             _ if self.unreadable.contains(&number) => PartListing::Omitted,
-            (Some(part), _) if part.holders.len() >= READ_QUORUM => PartListing::Listed(&part.info),
+            (Some(part), _) if part.get_intact_sources().len() >= READ_QUORUM => {
+                PartListing::Listed(&part.info)
+            }
             (winner, undecided) => {
                 winner.or(undecided).map_or(PartListing::Omitted, PartListing::Unknown)
             }
@@ -158,17 +182,27 @@ struct Evidence<'a> {
     committers: MemberSet,
     markers: MemberSet,
     refusals: MemberSet,
+    former: FormerShards,
 }
 
 impl<'a> Evidence<'a> {
     fn new(info: &'a PartInfo) -> Self {
         let [holders, pending, committers, markers, refusals] = [MemberSet::EMPTY; 5];
-        Self { info, holders, pending, committers, markers, refusals }
+        Self {
+            info,
+            holders,
+            pending,
+            committers,
+            markers,
+            refusals,
+            former: FormerShards::default(),
+        }
     }
 
     fn to_resolved_part(&self) -> ResolvedPart {
-        let Self { holders, pending, committers, .. } = *self;
-        ResolvedPart { info: self.info.clone(), holders, pending, corrupt: committers - holders }
+        let Self { holders, pending, committers, former, .. } = *self;
+        let (info, corrupt) = (self.info.clone(), committers - holders);
+        ResolvedPart { info, holders, pending, corrupt, former }
     }
 
     fn is_unsettled(&self) -> bool {
@@ -249,10 +283,13 @@ impl<'a> Attempts<'a> {
         let equal = self.all.iter().filter(|it| has_same_content(it.info, winner.info));
         let readable = equal.max_by_key(|it| {
             let is_readable = |members: MemberSet| members.len() >= READ_QUORUM;
+            let (sources, unknown) =
+                (it.holders | it.former.readable, it.former.possible | self.silent);
             (
                 is_readable(it.holders),
-                is_readable(it.holders | self.silent),
-                is_readable(it.committers | it.pending | self.silent),
+                is_readable(sources),
+                is_readable(sources | unknown),
+                is_readable(sources | it.committers | it.pending | unknown),
                 it.can_win(self.silent),
             )
         });
@@ -324,7 +361,16 @@ pub fn is_overtaken(inventory: &Inventory, part: &PartInfo) -> bool {
 
 /// Decides every part of an upload from the inventories of at least 8 members.
 pub fn resolve_versions(inventories: &[(MemberIndex, &Inventory)]) -> Resolution {
-    let evidence = collect_evidence(inventories);
+    resolve_with_former_shards(inventories, |_| FormerShards::default())
+}
+
+/// Like [`resolve_versions`]. The former shards of an attempt decide only whether it can be read.
+pub fn resolve_with_former_shards(
+    inventories: &[(MemberIndex, &Inventory)],
+    find_former_shards: impl Fn(&PartInfo) -> FormerShards,
+) -> Resolution {
+    let mut evidence = collect_evidence(inventories);
+    evidence.iter_mut().for_each(|attempt| attempt.former = find_former_shards(attempt.info));
     let mut resolution = Resolution::default();
     for attempts in split_by_part(&evidence, find_silent(inventories)) {
         let (number, silent) = (attempts.all[0].info.number, attempts.silent);

@@ -14,13 +14,12 @@ use std::sync::Arc;
 use barrow_config::StoreConfig;
 use barrow_placement::ClusterMap;
 use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::records::MoveRecord;
 use barrow_rpc::Transport;
 use barrow_runtime::Environment;
 use barrow_types::version::NodeVersions;
 use barrow_types::{Membership, NodeId, Retirements, SetGeneration, SetId};
 use futures::future::{Either, join_all, ready};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::sync::{SetOnce, watch};
 
 use self::growth::View;
@@ -64,7 +63,6 @@ pub struct Cluster {
     retirements: watch::Sender<Retirements>,
     /// Changes only while `view` is locked.
     membership: watch::Sender<Arc<Membership>>,
-    move_record: Mutex<Option<Arc<MoveRecord>>>,
     map_read: SharedRead,
     layout_conflict: SetOnce<String>,
 }
@@ -116,7 +114,6 @@ impl Cluster {
             view: RwLock::new(view),
             retirements: watch::Sender::default(),
             membership: watch::Sender::new(membership),
-            move_record: Mutex::default(),
             map_read: SharedRead::default(),
             layout_conflict: SetOnce::new(),
         }

@@ -108,12 +108,12 @@ impl Cluster {
     pub fn adopt_move_record(&self, record: &MoveRecord) {
         // The target of a drain that has ended must first know whether it has got the member.
         self.adopt_membership(&record.membership);
-        *self.move_record.lock() = Some(Arc::new(record.clone()));
+        *self.resources.move_record.lock() = Some(Arc::new(record.clone()));
     }
 
     /// Returns whether this node has learned that an operator has removed `node`.
     pub fn is_node_removed(&self, node: NodeId) -> bool {
-        self.move_record.lock().as_ref().is_some_and(|record| record.removed_nodes.contains(&node))
+        self.resources.is_node_removed(node)
     }
 
     /// Returns the nodes of the latest map that have not been removed.
@@ -130,6 +130,6 @@ impl Cluster {
 
     /// Returns the latest argument of [`Self::adopt_move_record`].
     pub fn get_known_move_record(&self) -> Option<Arc<MoveRecord>> {
-        self.move_record.lock().clone()
+        self.resources.move_record.lock().clone()
     }
 }

@@ -1,9 +1,10 @@
 //! Tells an object that is lost from one whose disks are only unavailable.
 //!
-//! A member that does not answer is assumed to have its files, so a loss is always proven by
-//! members that serve and lack them. Only the return of an old disk can undo it.
+//! A member or a former disk that does not answer is assumed to have its files, so a loss is always
+//! proven by disks that answer and lack them. Only salvage, or a disk that was given up, can undo it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_disk_types::{DiskError, Inventory, IoClass};
@@ -11,7 +12,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::ListFiles;
 use barrow_protocol::reports::Availability;
-use barrow_protocol::versions::{Resolution, ResolvedPart, resolve_versions};
+use barrow_protocol::versions::{FormerShards, Resolution, ResolvedPart, resolve_versions};
 use barrow_types::{
     MemberIndex, MemberSet, ObjectData, ObjectInfo, PartInfo, READ_QUORUM, RegisterId, UploadRef,
 };
@@ -23,6 +24,7 @@ use super::inventories::InventoryKind;
 use super::window::Window;
 use crate::client::SetClient;
 use crate::error::CallError;
+use crate::old_disks::{OldDiskSearch, OldFiles};
 
 /// The longest time by which the search for a loss delays the error of a read.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,11 +44,8 @@ impl SetClient {
     ) -> StoreError {
         let StoreError::NoQuorum { set, .. } = error else { return error };
         let upload = UploadRef { register, id: object.upload_id };
-        // `barrow admin at-risk` asks the disks that members have left. A read only assumes the best.
-        let has_moved = |&member: &MemberIndex| !self.list_former_disks(member).is_empty();
-        let moved = MemberSet::ALL.iter().filter(has_moved).collect();
         let is_lost = async {
-            self.check_availability_with(register, object, moved).await == Availability::Lost
+            self.check_availability(register, object).await == Availability::Lost
                 && matches!(self.read_version(upload).await, Ok(Some(_)))
         };
         match timeout(EXPLANATION_TIMEOUT, is_lost).await {
@@ -55,22 +54,39 @@ impl SetClient {
         }
     }
 
-    /// Compares `object` with the files of its set. The files of an object that has been deleted
+    /// Compares `object` with the files of its members and of their former disks. The files of an object that has been deleted
     /// are garbage, so [`Availability::Lost`] holds only if `object` still exists afterwards.
     pub async fn check_availability(
         &self,
         register: RegisterId,
         object: &ObjectInfo,
     ) -> Availability {
-        self.check_availability_with(register, object, MemberSet::EMPTY).await
+        let assumed = self.assume_old_files();
+        let availability = self.judge_object(register, object, &assumed).await;
+        if availability != Availability::Unavailable || assumed.select_silent(self).is_empty() {
+            return availability;
+        }
+        let search = self.search_former_disks(MemberSet::ALL).await;
+        self.check_availability_with(register, object, &search).await
     }
 
-    /// Like [`Self::check_availability`]. The members in `restorable` may still get any file back.
+    /// Like [`Self::check_availability`], but counts the disks of `search` beside the members.
     pub async fn check_availability_with(
         &self,
         register: RegisterId,
         object: &ObjectInfo,
-        restorable: MemberSet,
+        search: &OldDiskSearch,
+    ) -> Availability {
+        let files = self.list_old_files(search, UploadRef { register, id: object.upload_id }).await;
+        self.judge_object(register, object, &files).await
+    }
+
+    /// Counts members and not disks, because all disks of a member have the same shard.
+    async fn judge_object(
+        &self,
+        register: RegisterId,
+        object: &ObjectInfo,
+        old_files: &OldFiles,
     ) -> Availability {
         // A read of 0 bytes needs no file.
         let (1.., &ObjectData::Sharded { manifest: hash, .. }) = (object.size, &object.data) else {
@@ -78,30 +94,44 @@ impl SetClient {
         };
         let upload = UploadRef { register, id: object.upload_id };
         let (inventories, silent) = self.collect_file_lists(upload, InventoryKind::Readable).await;
-        let silent = silent | restorable;
+        let silent = silent | old_files.select_silent(self);
         let select_members = |has_file: &dyn Fn(&Inventory) -> bool| -> MemberSet {
             inventories.iter().filter(|(_, it)| has_file(it)).map(|(&member, _)| member).collect()
         };
 
-        let Ok(manifest) = self.load_manifest(upload, hash).await else {
-            let holders = select_members(&|inventory| inventory.manifests.contains(&hash));
-            let is_lost = (holders | silent).is_empty();
+        let manifest = match self.load_manifest(upload, hash).await {
+            Ok(manifest) => Some(manifest),
+            Err(_) => old_files.read_manifest(self, upload, hash).await.map(Arc::new),
+        };
+        let Some(manifest) = manifest else {
+            let count_possible = |has_file: &dyn Fn(&Inventory) -> bool| {
+                (select_members(has_file) | old_files.select_members(has_file) | silent).len()
+            };
+            // Only the manifest names the parts, so any shard of the upload counts.
+            let is_lost = count_possible(&|it| it.manifests.contains(&hash)) == 0
+                || count_possible(&|it| !it.committed.is_empty() || !it.corrupt.is_empty())
+                    < READ_QUORUM;
             return if is_lost { Availability::Lost } else { Availability::Unavailable };
         };
         let (mut worst, mut damaged_parts) = (Availability::Readable, Vec::new());
         for part in manifest.parts.iter().filter(|part| part.size > 0) {
-            let holders = select_members(&|it| it.committed.binary_search(part).is_ok());
             let corrupt = select_members(&|it| it.corrupt.binary_search(part).is_ok());
-            match Availability::from_members(holders, corrupt | silent) {
+            let FormerShards { readable, possible } = old_files.find_shards(part, silent);
+            // A member that has discarded its shard does not serve that of a former disk.
+            let holders = select_members(&|it| it.committed.binary_search(part).is_ok())
+                | (readable - corrupt);
+            let unknown = possible | readable;
+            match Availability::from_members(holders, corrupt | unknown) {
                 Availability::Unavailable if !corrupt.is_empty() => {
-                    damaged_parts.push((part, holders, corrupt - holders));
+                    damaged_parts.push((part, holders, corrupt - holders, unknown));
                 }
                 availability => worst = worst.max(availability),
             }
         }
-        for (part, holders, corrupt) in damaged_parts {
+        for (part, holders, corrupt, unknown) in damaged_parts {
             if worst < Availability::Lost {
-                worst = worst.max(self.check_stripes(upload, part, holders, corrupt, silent).await);
+                worst =
+                    worst.max(self.check_stripes(upload, part, holders, corrupt, unknown).await);
             }
         }
         worst
@@ -183,10 +213,13 @@ impl SetClient {
         part: &ResolvedPart,
         respondents: MemberSet,
     ) -> Availability {
-        let (&ResolvedPart { holders, corrupt, .. }, unknown) = (part, part.pending | !respondents);
-        match Availability::from_members(holders, corrupt | unknown) {
-            Availability::Unavailable if !corrupt.is_empty() => {
-                self.check_stripes(upload, &part.info, holders, corrupt, unknown).await
+        let &ResolvedPart { holders, corrupt, pending, former, .. } = part;
+        let unknown = pending | !respondents | former.possible | (former.readable & corrupt);
+        // No disk discards a former shard that is damaged, so only a read shows whether it is.
+        let unverified = corrupt | (former.readable - holders);
+        match Availability::from_members(holders, unverified | unknown) {
+            Availability::Unavailable if !unverified.is_empty() => {
+                self.check_stripes(upload, &part.info, holders, unverified, unknown).await
             }
             availability => availability,
         }
@@ -201,7 +234,7 @@ impl SetClient {
         corrupt: MemberSet,
         unknown: MemberSet,
     ) -> Availability {
-        let mut worst = Availability::Readable;
+        let (mut worst, moved) = (Availability::Readable, self.select_moved_members());
         for stripe in (Window { upload, part: part.clone(), range: 0..part.size }).split_stripes() {
             let read_block =
                 |member: MemberIndex| self.read_verified_shard(member, &stripe, IoClass::Repair);
@@ -211,7 +244,9 @@ impl SetClient {
             {
                 match result {
                     Ok(_) => holders.insert(member),
-                    Err(CallError::Disk(DiskError::NotFound | DiskError::Corrupt(_))) => {}
+                    Err(CallError::Disk(DiskError::Corrupt(_))) => {}
+                    // A moved member may have yet to notice that its former disk has returned.
+                    Err(CallError::Disk(DiskError::NotFound)) if !moved.contains(member) => {}
                     Err(_) => unknown.insert(member),
                 }
             }

@@ -96,7 +96,9 @@ impl SetClient {
             Err(_) => return Availability::Unavailable,
         };
 
+        let old_files = self.list_former_files(upload).await;
         let inventories = self.list_member_files(upload).await;
+        let former = old_files.find_shards(part, old_files.select_silent(self));
         let select_sources = |attempt: &PartInfo| -> MemberSet {
             let has_shard = |it: &Inventory| {
                 it.committed.contains(attempt)
@@ -112,7 +114,8 @@ impl SetClient {
         });
         let is_lost = inventories.len() == SET_SIZE
             && (select_sources(part) & unread).is_empty()
-            && !has_equal_attempt;
+            && !has_equal_attempt
+            && ((former.readable | former.possible) & unread).is_empty();
         if is_lost { Availability::Lost } else { Availability::Unavailable }
     }
 }

@@ -137,7 +137,7 @@ impl SetClient {
         let lacks_space = |&(member, ref report): &(MemberIndex, DiskReport)| {
             // The replacement of a discarded shard takes no further space.
             let missing =
-                parts.iter().filter(|it| !(it.get_sources() | it.pending).contains(member));
+                parts.iter().filter(|it| !(it.holders | it.corrupt | it.pending).contains(member));
             let size = missing.map(|it| PartLayout::new(it.info.size).get_shard_length()).sum();
             !report.has_space_for_completion(size)
         };

@@ -9,9 +9,11 @@ pub(crate) mod read_budget;
 pub(crate) mod rebuild_budget;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
+use barrow_protocol::records::MoveRecord;
 use barrow_types::{DiskId, MemberSet, NodeId, PartNumber, SetId, UploadRef};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -36,6 +38,8 @@ pub struct Resources {
     pub(crate) pending_sets: Mutex<BTreeSet<SetId>>,
     /// The node that has last refused an address.
     pub(crate) address_refusals: watch::Sender<NodeId>,
+    /// The latest durable value that this node has seen.
+    pub(crate) move_record: Mutex<Option<Arc<MoveRecord>>>,
     pub emptied_keys: EmptiedKeys,
     pub new_queues: NewQueues,
     pub locks: ProposerLocks,
@@ -67,6 +71,7 @@ impl Resources {
             retirements_loaded: SetOnce::new(),
             pending_sets: Mutex::default(),
             address_refusals: watch::Sender::new(NodeId(0)),
+            move_record: Mutex::default(),
             emptied_keys: EmptiedKeys::default(),
             new_queues: NewQueues::default(),
             locks: ProposerLocks::default(),
@@ -85,5 +90,9 @@ impl Resources {
             typical_latency: Mutex::default(),
             pending_reports: Mutex::default(),
         }
+    }
+
+    pub(crate) fn is_node_removed(&self, node: NodeId) -> bool {
+        self.move_record.lock().as_ref().is_some_and(|record| record.removed_nodes.contains(&node))
     }
 }

@@ -12,6 +12,7 @@ use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record, ShardT
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{
     MissingMarkers, PartListing, Resolution, ResolvedPart, find_highest_other, resolve_versions,
+    resolve_with_former_shards,
 };
 use barrow_types::{
     Holders, MemberIndex, MemberSet, PartInfo, PartNumber, PartVersion, READ_QUORUM, SET_SIZE,
@@ -191,8 +192,15 @@ impl SetClient {
         kind: InventoryKind,
         previous: Option<&Resolution>,
     ) -> Result<(Holders, Resolution), StoreError> {
-        let inventories = self.read_inventories(upload, kind, previous.is_none()).await?;
+        let mut inventories = self.read_inventories(upload, kind, previous.is_none()).await?;
         let mut resolution = resolve_versions(&inventories.list_replies());
+        if resolution.lacks_holders() && !self.select_moved_members().is_empty() {
+            let files = Box::pin(self.list_former_files(upload)).await;
+            inventories = self.read_inventories(upload, kind, previous.is_none()).await?;
+            let silent = files.select_silent(self);
+            let find_shards = |part: &PartInfo| files.find_shards(part, silent);
+            resolution = resolve_with_former_shards(&inventories.list_replies(), find_shards);
+        }
         resolution.defer_unproven_losses(previous.unwrap_or(&Resolution::default()));
         if !resolution.unsettled.is_empty() {
             let markers = Record::Markers(take(&mut resolution.unsettled));

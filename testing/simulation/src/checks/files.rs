@@ -86,7 +86,7 @@ fn count_intact_blocks(set: &DriveSet, stem: &str, offset: usize) -> usize {
     MemberSet::ALL.iter().filter(has_block).count()
 }
 
-fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {
+pub fn parse_shard_path(upload: UploadRef, path: &str) -> Option<PartInfo> {
     let (directory, name) = path.rsplit_once('/')?;
     parse_upload_name(directory.rsplit('/').next()?).filter(|&actual| actual == upload)?;
     if let UploadFile::Shard(part) = UploadFile::parse_name(name)? { Some(part) } else { None }

@@ -1,6 +1,7 @@
 //! Checks that look at the drives, or that need a phase of their own. `run` calls the latter.
 
 pub mod addressing;
+pub mod all_drives;
 pub mod cluster_records;
 pub mod convergence;
 pub mod damaged_stripes;

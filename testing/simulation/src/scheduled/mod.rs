@@ -10,6 +10,7 @@ mod clock;
 mod expansion;
 mod expiry;
 mod false_alarms;
+mod former_disks;
 mod full_disks;
 mod hints;
 mod holder_counts;

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use barrow_gateway::PutRequest;
 use barrow_maintenance::get_disk_status;
 use barrow_protocol::envelope::{DiskCall, StreamCall};
-use barrow_protocol::messages::{ReadManifest, ReadShard};
+use barrow_protocol::messages::{ClaimShard, ReadManifest, ReadShard};
 use barrow_protocol::reports::Health;
 use barrow_types::{ObjectKey, RegisterId};
 use parking_lot::Mutex;
@@ -137,5 +137,32 @@ fn refill_keeps_few_objects_in_memory_and_takes_the_weakest_early() -> Result<()
             }
             ensure!(started_at.elapsed() < Duration::from_mins(10), "the refill does not end");
         }
+    })
+}
+
+#[test]
+fn unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_return() -> Result<()> {
+    const OBJECT_COUNT: usize = 1000;
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        let rule = drop_shards_from(world, 9);
+        put_objects(workload, "unavailable", OBJECT_COUNT).await?;
+        world.nodes[7..9].iter().for_each(|&node| world.kill_node(node));
+        world.network.rules.remove_rule(rule);
+        let attempted = Arc::new(Mutex::new(0));
+        let claims = attempted.clone();
+        delay_calls(world, move |sender, call| {
+            let is_own = sender.0 == 11 && call.address.is_some_and(|it| it.member == 11);
+            *claims.lock() += usize::from(is_own && call.method == ClaimShard::METHOD);
+            None
+        });
+        sleep(Duration::from_mins(1)).await;
+        let attempt_count = *attempted.lock();
+        ensure!((1..OBJECT_COUNT).contains(&attempt_count), "{attempt_count} attempts in a minute");
+        ensure!(workload.get_status().await?.repair.is_blocked, "status omits the failures");
+        world.nodes[7..9].iter().for_each(|&node| world.start_node(node));
+        sleep(Duration::from_mins(1)).await;
+        ensure!(workload.get_status().await?.health == Health::Healthy, "the repair is unfinished");
+        Ok(())
     })
 }

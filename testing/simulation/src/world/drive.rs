@@ -198,7 +198,13 @@ impl Drive {
 
     /// Returns whether all of `paths` were durable when the drive lost state at `time`.
     pub fn had_synced_before_loss(&self, time: Instant, paths: &[String]) -> bool {
-        let inherited = self.list_inherited_paths();
+        let mut inherited = self.list_inherited_paths();
+        // A member can move before repair has made up for the loss of its earlier drive.
+        let predecessors = self.state.lock().predecessors.clone();
+        for (_, predecessor) in predecessors {
+            inherited
+                .extend(predecessor.upgrade().iter().flat_map(|it| it.lock().lost_states.clone()));
+        }
         self.state.lock().lost_states.iter().chain(&inherited).any(|(loss_time, synced)| {
             *loss_time == time && paths.iter().all(|path| synced.contains(path))
         })

@@ -128,7 +128,7 @@ fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Pr
                                      this path becomes a spare.";
                     (Warning, "vacated", cause, next_step)
                 }
-                MoveCause::Drain => {
+                MoveCause::Drain | MoveCause::Abandonment => {
                     let next_step =
                         "Remove the disk. An empty file system at this path becomes a spare.";
                     (Notice, "drained", cause, next_step)

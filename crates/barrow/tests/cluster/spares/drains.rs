@@ -25,7 +25,7 @@ async fn drain_copies_each_shard_once_and_rebuilds_none() -> Result<()> {
     let shard_count = cluster.nodes[5].disks[0].find_files("shard").len();
     let rebuilt_count = cluster.get_metrics().await?.sum_values("barrow_shards_rebuilt_total");
 
-    cluster.run_command(&["admin", "drain", "node5/disk0", "--wait"]).await?;
+    cluster.run_command(&["admin", "drain", "node5/disk00", "--wait"]).await?;
     let status = cluster.get_status().await?;
     assert_eq!(status["health"], "healthy");
     assert_eq!(find_spare_state(&status, "node5/disk0"), Some("vacated"));
@@ -206,6 +206,24 @@ async fn vacated_disk_does_not_serve_although_no_other_node_tells_of_its_move() 
     cluster.kill_nodes(0..12).await?;
     cluster.start_node(5).await?;
     wait_for_status(&cluster, "the disk is still vacated", is_vacated).await
+}
+
+#[tokio::test]
+async fn drained_survivor_of_a_reset_is_not_released() -> Result<()> {
+    let (cluster, client) = start_with_masters(configure_drains()).await?;
+    crate::lost_objects::lose_set(&cluster).await?;
+    for index in 0..MASTER_COUNT {
+        let delete = || async {
+            client.delete_object(BUCKET, &format!("master{index}")).await?;
+            Ok(true)
+        };
+        wait_until("the lost master is deleted", delete).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let output = cluster.try_command(&["admin", "drain", "node7/disk0", "--wait"]).await?;
+    let error = String::from_utf8(output.stderr)?;
+    assert!(error.contains("keep node7/disk0: it has data from before the reset"), "{error}");
+    cluster.run_command(&["admin", "drain", "node2/disk0", "--wait"]).await.map(drop)
 }
 
 #[tokio::test]

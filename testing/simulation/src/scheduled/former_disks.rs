@@ -1,0 +1,283 @@
+//! What counts as lost, and what may be deleted or removed, while shards are on disks without a member.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use barrow_gateway::CompleteRequest;
+use barrow_maintenance::{Administration, DrainSelection, LostObjectDeletion};
+use barrow_protocol::StoreError;
+use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::messages::ListOldUploads;
+use barrow_protocol::reports::Availability;
+use barrow_set_client::PartCheck;
+use barrow_types::{DiskId, MemberIndex, NodeId, SetId, UploadRef};
+use tokio::time::sleep;
+
+use super::moves::wait_until_healthy;
+use super::{ONE_SET, drop_calls, run_test};
+use crate::checks::all_drives::UploadShards;
+use crate::checks::convergence::{StoredObject, check_convergence, wait_until_readable};
+use crate::lost_sets::operator::create_reset_request;
+use crate::operations::risks::list_objects_at_risk;
+use crate::operations::upload::{list_parts, upload_master};
+use crate::slow_refills::{pause_repair, store_open_upload, wait_until_caught_up};
+use crate::wait::wait_until;
+use crate::workload::Workload;
+use crate::world::{Snapshot, World};
+
+const SPARE_DELAY: Duration = Duration::from_secs(5);
+/// Longer than any periodic search or survey.
+const SETTLING_TIME: Duration = Duration::from_secs(30);
+
+fn get_administration(world: &World) -> Arc<Administration> {
+    world.get_endpoint(NodeId(0)).node.administration.clone()
+}
+
+async fn store_master<'a>(workload: &'a Workload<'_>) -> Result<StoredObject<'a>> {
+    workload.world.enable_spares(SPARE_DELAY);
+    wait_until_healthy(workload).await?;
+    ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload failed");
+    check_convergence(workload).await?.pop().context("the master is not listed")
+}
+
+/// Kills the node of `member`, and returns its disk once a spare serves instead.
+async fn force_takeover(world: &World, member: MemberIndex) -> Result<DiskId> {
+    let (set, source) = (&world.sets[0], world.sets[0].disks[member]);
+    world.kill_node(source.node);
+    wait_until("a spare has taken over", async || {
+        let is_done = set.disks.iter().all(|&it| it.node != source.node && world.is_caught_up(it));
+        Ok(is_done.then_some(source).context("none has"))
+    })
+    .await
+}
+
+async fn replace_drives(
+    world: &World,
+    members: impl IntoIterator<Item = MemberIndex>,
+) -> Result<()> {
+    for member in members {
+        world.sets[0].replace_files(member, Snapshot::new_empty());
+        world.restart_node(world.sets[0].get_node(member));
+        wait_until_caught_up(world).await?;
+    }
+    Ok(())
+}
+
+async fn drain_disk(world: &World, disk: DiskId) -> Result<()> {
+    let selection = DrainSelection { disks: vec![disk], nodes: Vec::new() };
+    Ok(get_administration(world).start_drains(&selection).await?)
+}
+
+async fn read_availability(workload: &Workload<'_>) -> Result<Availability> {
+    sleep(SETTLING_TIME).await;
+    let risks = list_objects_at_risk(workload, SetId(0)).await?.unwrap_or_default();
+    Ok(risks.first().context("no object is at risk")?.availability)
+}
+
+async fn delete_lost(world: &World, object: &StoredObject<'_>) -> Result<LostObjectDeletion> {
+    Ok(get_administration(world)
+        .delete_lost_object(&object.key.name, object.info.upload_id)
+        .await?)
+}
+
+async fn reset_set(world: &World) -> Result<()> {
+    world.nodes.iter().for_each(|&node| world.restart_node(node));
+    wait_until("the set is reset", async || {
+        let request = create_reset_request(SetId(0));
+        Ok(get_administration(world).reset_sets(&request).await.map_err(Into::into))
+    })
+    .await?;
+    wait_until_caught_up(world).await
+}
+
+#[test]
+fn master_stays_readable_and_is_repaired_after_all_its_members_have_moved() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, object) = (workload.world, store_master(workload).await?);
+        let rule = pause_repair(world);
+        for member in 0..12 {
+            world.start_node(force_takeover(world, member).await?.node);
+            wait_until_readable(workload, object.key, None).await?;
+        }
+        // No node may keep the manifest in its cache.
+        world.nodes.iter().for_each(|&node| world.restart_node(node));
+        world.network.rules.remove_rule(rule);
+        wait_until_healthy(workload).await?;
+        ensure!(check_convergence(workload).await?.len() == 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn part_with_its_eighth_shard_on_a_vacated_disk_is_unavailable_and_then_completes() -> Result<()> {
+    run_test(2, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0]);
+        world.enable_spares(SPARE_DELAY);
+        wait_until_healthy(workload).await?;
+        let (id, _) = store_open_upload(workload, key).await?;
+        let parts = list_parts(workload, key, id).await.result?;
+        let rule = pause_repair(world);
+        let source = force_takeover(world, 7).await?;
+        replace_drives(world, 1..5).await?;
+        world.network.rules.remove_rule(rule);
+
+        let gateway = world.get_endpoint(NodeId(0)).node.gateway.clone();
+        let complete =
+            || gateway.complete_upload(CompleteRequest::new(key.name.clone(), id, parts.clone()));
+        ensure!(list_parts(workload, key, id).await.result.is_err(), "ListParts has an answer");
+        let error = complete().await.err();
+        ensure!(matches!(error, Some(StoreError::NoQuorum { .. })), "{error:?}");
+        let removal = get_administration(world).remove_nodes(&[source.node]).await;
+        ensure!(removal.is_err_and(|error| error.to_string().contains("an open upload")));
+        world.start_node(source.node);
+        sleep(SPARE_DELAY).await;
+        ensure!(list_parts(workload, key, id).await.result? == parts);
+        Ok(complete().await.map(drop)?)
+    })
+}
+
+#[test]
+fn silent_or_unmounted_former_disk_counts_until_a_drain_gives_it_up() -> Result<()> {
+    [false, true].into_iter().try_for_each(|is_unmounted| {
+        run_test(3, ONE_SET, async |workload| {
+            let (world, object) = (workload.world, store_master(workload).await?);
+            pause_repair(world);
+            let source = force_takeover(world, 7).await?;
+            if is_unmounted {
+                world.drives[&source].replace_mount(Some(Snapshot::new_empty()));
+                world.start_node(source.node);
+            }
+            replace_drives(world, 1..5).await?;
+            ensure!(read_availability(workload).await? == Availability::Unavailable);
+            let names = vec![world.parameters.map.get_disk_name(source)];
+            ensure!(
+                delete_lost(world, &object).await? == LostObjectDeletion::SilentOldDisks(names)
+            );
+            drain_disk(world, source).await?;
+            ensure!(read_availability(workload).await? == Availability::Lost);
+            ensure!(delete_lost(world, &object).await? == LostObjectDeletion::Deleted);
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn disk_that_fails_during_its_drain_is_not_given_up_and_not_removed() -> Result<()> {
+    run_test(4, ONE_SET, async |workload| {
+        let (world, object) = (workload.world, store_master(workload).await?);
+        let (set, rule) = (&world.sets[0], pause_repair(world));
+        replace_drives(world, 1..5).await?;
+        // The copy never begins.
+        drop_calls(world, |_, call| call.method == ListOldUploads::METHOD);
+        drain_disk(world, set.disks[7]).await?;
+        let source = force_takeover(world, 7).await?;
+        ensure!(read_availability(workload).await? == Availability::Unavailable);
+        ensure!(delete_lost(world, &object).await? != LostObjectDeletion::Deleted);
+
+        get_administration(world).suspend_moves(true).await?;
+        set.drives[7].change_faults(|faults| faults.is_dead = true);
+        sleep(SETTLING_TIME).await;
+        let removal = get_administration(world).remove_nodes(&[source.node]).await;
+        ensure!(removal.is_err_and(|error| error.to_string().contains("new disks still lack")));
+        set.drives[7].change_faults(|faults| faults.is_dead = false);
+        world.start_node(source.node);
+        world.network.rules.remove_rule(rule);
+        wait_until_healthy(workload).await?;
+        wait_until_readable(workload, object.key, None).await
+    })
+}
+
+#[test]
+fn object_without_a_manifest_is_lost_although_a_former_disk_is_dead() -> Result<()> {
+    run_test(5, ONE_SET, async |workload| {
+        let (world, object) = (workload.world, store_master(workload).await?);
+        world.sets[0].drives[7].change_faults(|faults| faults.is_dead = true);
+        sleep(SETTLING_TIME).await;
+        wait_until_healthy(workload).await?;
+        (0..5).for_each(|member| world.sets[0].replace_files(member, Snapshot::new_empty()));
+        reset_set(world).await?;
+        ensure!(read_availability(workload).await? == Availability::Lost);
+        let set = world.get_endpoint(NodeId(0)).node.cluster.get_set(SetId(0));
+        let register = UploadRef::new(&object.key.name, object.info.upload_id).register;
+        let range = 0..object.info.size;
+        let read = set.read_object(register, &object.info, range, PartCheck::All);
+        ensure!(matches!(read.await, Err(StoreError::ObjectLost { .. })));
+        ensure!(delete_lost(world, &object).await? == LostObjectDeletion::Deleted);
+        Ok(())
+    })
+}
+
+#[test]
+fn delete_lost_keeps_what_salvage_can_restore_from_a_vacated_survivor() -> Result<()> {
+    run_test(6, ONE_SET, async |workload| {
+        let (world, object) = (workload.world, store_master(workload).await?);
+        let (set, administration) = (&world.sets[0], || get_administration(world));
+        let shards =
+            UploadShards::from_drives(set, UploadRef::new(&object.key.name, object.info.upload_id));
+        (0..4).for_each(|member| set.replace_files(member, Snapshot::new_empty()));
+        // The fifth drive keeps its shards.
+        let paths = set.drives[4].list_files().into_keys();
+        paths.filter(|path| !path.contains('/')).for_each(|path| set.drives[4].remove_path(&path));
+        reset_set(world).await?;
+        let source = force_takeover(world, 7).await?;
+        ensure!(read_availability(workload).await? == Availability::Lost);
+        ensure!(matches!(
+            delete_lost(world, &object).await?,
+            LostObjectDeletion::SilentOldDisks(_)
+        ));
+        world.start_node(source.node);
+        sleep(SETTLING_TIME).await;
+        ensure!(shards.count_on_all_drives(world) == 8);
+        ensure!(matches!(delete_lost(world, &object).await?, LostObjectDeletion::Salvageable(_)));
+        let found = administration().find_salvage_sources(&[]).await?;
+        let name = world.parameters.map.get_disk_name(source);
+        ensure!(found.sources[0].locations.contains(&name), "{found:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn inspection_omits_recorded_holders_without_their_shards() -> Result<()> {
+    run_test(7, ONE_SET, async |workload| {
+        let (world, object) = (workload.world, store_master(workload).await?);
+        for member in 1..6 {
+            let drive = &world.sets[0].drives[member];
+            let paths = drive.list_files().into_keys().filter(|path| path.ends_with(".shard"));
+            paths.for_each(|path| drive.remove_path(&path));
+            world.restart_node(world.sets[0].get_node(member));
+        }
+        wait_until_caught_up(world).await?;
+        let inspection = get_administration(world).inspect_object(&object.key.name, None).await?;
+        ensure!(inspection.holders.len() == 7, "{inspection:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn target_of_a_waiting_drain_deletes_replaced_objects_but_keeps_what_its_source_lost() -> Result<()>
+{
+    run_test(8, ONE_SET, async |workload| {
+        let (world, first) = (workload.world, store_master(workload).await?);
+        let (set, key) = (&world.sets[0], first.key);
+        (9..12).for_each(|member| world.kill_node(set.get_node(member)));
+        drain_disk(world, set.disks[5]).await?;
+        sleep(SETTLING_TIME).await;
+        let record = world.get_endpoint(NodeId(0)).node.cluster.get_known_move_record();
+        let target = record.context("no record is known")?.drains[&set.disks[5]].target;
+        let list_shards = |disk| {
+            let paths = world.drives[&disk].list_files().into_keys();
+            Vec::from_iter(paths.filter(|path| path.ends_with(".shard")))
+        };
+        ensure!(!list_shards(target).is_empty(), "the copy has not begun");
+        ensure!(upload_master(workload, key).await?, "the upload failed");
+        sleep(4 * SETTLING_TIME).await;
+        let expected = list_shards(set.disks[5]);
+        ensure!(list_shards(target) == expected, "the target has {:?}", list_shards(target));
+        pause_repair(world);
+        set.drives[5].remove_path(expected[0].rsplit_once('/').context("no directory")?.0);
+        sleep(SETTLING_TIME).await;
+        ensure!(list_shards(target) == expected, "the target has deleted a live object");
+        Ok(())
+    })
+}
