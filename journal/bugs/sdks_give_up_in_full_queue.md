@@ -20,4 +20,4 @@ These are the seconds until each failed against a mock server that admits no par
 - **Cost.** The request is not in the queue meanwhile, so that upload took 61 s. For that reason first attempts are not extended.
 - **What remains.** Rust fails after about 60 s, and C++ as before. Extended refusals would cut the time that C++ spends in the queue from 90 s to 6 s.
   Slow reads need a buffer for bodies without a permit, which was not built.
-- **Test.** `refused_retry_or_copy_of_the_rust_sdk_lasts_for_the_queue_timeout`. `sdk_for_rust_waits_as_long_as_boto3` is expected to fail.
+- **Test.** `refused_retry_or_copy_of_the_rust_sdk_lasts_for_the_queue_timeout`. `sdk_for_rust_waits_as_long_as_boto3` passes since a first refusal [keeps its turn](../short-timeouts.md).

@@ -23,6 +23,9 @@ use crate::{AdmissionStatus, Limits, Refusal, Request, SetGate, SetGrant, Waiter
 /// How long a request that returns a permit for the second time waits before it asks its set again.
 const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
 
+/// How long a permit and the disks stay reserved for a retry. A refusal tells its client to wait for 1 s.
+const RETRY_RESERVATION_TIME: Duration = Duration::from_secs(2);
+
 /// The permits for request bodies of one node, and their queue. Clones share them.
 #[derive(Clone)]
 pub struct Admission {
@@ -90,6 +93,24 @@ impl Admission {
         };
         let set_grant = wait_for_set(entry.waiter);
         permit.wait_in_queue(entry, set_grant).await
+    }
+
+    /// Queues a placeholder for the retry of the refused `request`, whose client cannot wait in the
+    /// queue itself. Returns when the client should retry, which is at `deadline` at the latest.
+    ///
+    /// The returned future holds the placeholder's grant while the retry is on its way. Without it, one
+    /// grant would pass through all placeholders, and their retries would arrive at once.
+    pub async fn reserve_retry(
+        &self,
+        request: Request,
+        wait_for_set: SetGate,
+        deadline: Instant,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let timeout = Some(deadline - Instant::now());
+        let placeholder = Request { timeout, has_waited: true, ..request };
+        let gate = Arc::new(move |waiter| wait_for_set(Waiter { is_placeholder: true, ..waiter }));
+        let permit = self.acquire_permit(placeholder, gate).await;
+        sleep(RETRY_RESERVATION_TIME).map(|()| drop(permit))
     }
 
     fn review_permits(&self) {

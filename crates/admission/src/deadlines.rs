@@ -44,6 +44,8 @@ pub struct Waiter {
     pub retry_count: u32,
     /// False if the body may be a stream, which its client cannot send again.
     pub can_be_resent: bool,
+    /// True if it only [reserves the turn of a retry](crate::Admission::reserve_retry), and has no body.
+    pub is_placeholder: bool,
     /// When this attempt is refused.
     pub deadline: Instant,
     /// The time from the attempt's arrival to `deadline`.
@@ -63,6 +65,11 @@ impl Waiter {
 
     pub(crate) fn is_deadline_near(&self, now: Instant) -> bool {
         self.deadline <= now + self.get_deadline_margin()
+    }
+
+    /// Returns how long this attempt has waited, up to its timeout.
+    pub(crate) fn get_wait_time(&self, now: Instant) -> Duration {
+        self.timeout.saturating_sub(self.deadline - now)
     }
 
     /// Returns how long the body has waited, if each earlier attempt did so until its timeout.
@@ -156,6 +163,11 @@ impl DeadlinePlanner {
         }
     }
 
+    /// A grant whose body has not reached the disks says nothing about the capacity.
+    pub fn record_unused_grant(&mut self, cost_bytes: u64) {
+        self.granted_bytes = (self.granted_bytes - cost_bytes as f64).max(0.0);
+    }
+
     fn get_max_attempt_count(&self, waiter: &Waiter) -> u32 {
         let third_attempt_count = waiter.upload.and_then(|id| self.third_attempt_counts.peek(&id));
         if !waiter.can_be_resent {
@@ -179,69 +191,115 @@ impl DeadlinePlanner {
         seconds_per_byte: f64,
         now: Instant,
     ) -> Plan<K> {
-        let mut bodies = self.select_sustainable_bodies(waiters, seconds_per_byte, now);
-        let is_overloaded = bodies.len() < waiters.len();
-        let mut urgent = Vec::new();
-        for min_attempt_count in (1..=STOCK_ATTEMPT_COUNT).rev() {
-            let get_slack = |PlannedBody { waiter, attempt_count, .. }: &PlannedBody<K>| {
-                let remaining_time =
-                    waiter.compute_remaining_time(min_attempt_count.max(*attempt_count), now);
-                remaining_time.as_secs_f64() - waiter.get_deadline_margin().as_secs_f64()
-            };
-            bodies.sort_by(|left, right| get_slack(left).total_cmp(&get_slack(right)));
-            let (mut seconds_ahead, mut urgent_count) = (0.0, 0);
-            for (index, body) in bodies.iter().enumerate() {
-                if seconds_ahead >= get_slack(body) {
-                    urgent_count = index + 1;
-                }
-                seconds_ahead += body.service_seconds * SERVICE_TIME_MARGIN;
-            }
-            urgent.extend(bodies.drain(..urgent_count).map(|body| body.key));
-        }
-        Plan { urgent, is_overloaded }
-    }
-
-    /// Returns the bodies of as many of the oldest uploads as the capacity can keep alive.
-    fn select_sustainable_bodies<K: Copy>(
-        &self,
-        waiters: &[(K, Waiter)],
-        seconds_per_byte: f64,
-        now: Instant,
-    ) -> Vec<PlannedBody<K>> {
-        let mut bodies = Vec::from_iter(waiters.iter().map(|&(key, waiter)| PlannedBody {
+        let mut others = Vec::from_iter(waiters.iter().map(|&(key, waiter)| PlannedBody {
             key,
             waiter,
             service_seconds: waiter.get_cost_bytes() as f64 * seconds_per_byte,
             attempt_count: self.get_max_attempt_count(&waiter),
         }));
-        let mut utilization: f64 = bodies.iter().map(PlannedBody::get_utilization).sum();
-        if bodies.iter().map(|body| body.compute_utilization(1)).sum::<f64>() <= 1.0 {
-            bodies.iter_mut().for_each(|body| body.attempt_count = 1);
-        } else if utilization <= 1.0 {
-            // As many of the oldest uploads as possible need no third attempts.
-            for body in &mut bodies {
-                let attempt_count = body.attempt_count.min(2);
-                utilization += body.compute_utilization(attempt_count) - body.get_utilization();
-                if utilization > 1.0 {
-                    break;
-                }
-                body.attempt_count = attempt_count;
+        let mut guaranteed = take_guaranteed_bodies(&mut others);
+        let feasible_count = count_feasible_bodies(&guaranteed, now);
+        keep_whole_uploads(&mut guaranteed, feasible_count);
+        let guaranteed_share = sum_utilizations(&guaranteed);
+        fit_bodies(&mut others, 1.0 - guaranteed_share);
+        let feasible_count = count_feasible_bodies(&others, now);
+        keep_whole_uploads(&mut others, feasible_count);
+
+        let is_overloaded = guaranteed.len() + others.len() < waiters.len();
+        // Each group plans with the capacity that the other leaves, and the later one goes first.
+        let other_share = sum_utilizations(&others);
+        let mut groups = [
+            find_urgent_bodies(guaranteed, 1.0 - other_share, now),
+            find_urgent_bodies(others, 1.0 - guaranteed_share, now),
+        ];
+        groups.sort_by(|left, right| right.lateness.total_cmp(&left.lateness));
+        Plan { urgent: groups.into_iter().flat_map(|group| group.keys).collect(), is_overloaded }
+    }
+}
+
+fn sum_utilizations<K>(bodies: &[PlannedBody<K>]) -> f64 {
+    bodies.iter().map(PlannedBody::get_utilization).sum()
+}
+
+struct UrgentBodies<K> {
+    keys: Vec<K>,
+    /// The most seconds by which one of them would miss its planned start.
+    lateness: f64,
+}
+
+/// Returns the bodies that must start now, so that the share `capacity` of the set meets all deadlines.
+fn find_urgent_bodies<K>(
+    mut bodies: Vec<PlannedBody<K>>,
+    capacity: f64,
+    now: Instant,
+) -> UrgentBodies<K> {
+    let (mut keys, mut lateness) = (Vec::new(), f64::MIN);
+    for min_attempt_count in (1..=STOCK_ATTEMPT_COUNT).rev() {
+        let get_slack = |PlannedBody { waiter, attempt_count, .. }: &PlannedBody<K>| {
+            let remaining_time =
+                waiter.compute_remaining_time(min_attempt_count.max(*attempt_count), now);
+            remaining_time.as_secs_f64() - waiter.get_deadline_margin().as_secs_f64()
+        };
+        bodies.sort_by(|left, right| get_slack(left).total_cmp(&get_slack(right)));
+        let (mut seconds_ahead, mut urgent_count) = (0.0, 0);
+        for (index, body) in bodies.iter().enumerate() {
+            if seconds_ahead * SERVICE_TIME_MARGIN >= get_slack(body) {
+                urgent_count = index + 1;
+                lateness = f64::max(lateness, seconds_ahead - get_slack(body));
             }
-        } else {
-            // Some uploads must fail. Third attempts would only let more of them start, and fail later.
-            utilization = 0.0;
-            let add_body = |body: &mut PlannedBody<K>| {
-                body.attempt_count = body.attempt_count.min(2);
-                utilization += body.get_utilization();
-                utilization
-            };
-            let sums = bodies.iter_mut().map(add_body);
-            let affordable_count = sums.take_while(|&utilization| utilization <= 1.0).count();
-            keep_whole_uploads(&mut bodies, affordable_count);
+            seconds_ahead += body.service_seconds / capacity;
         }
-        let feasible_count = count_feasible_bodies(&bodies, now);
-        keep_whole_uploads(&mut bodies, feasible_count);
-        bodies
+        keys.extend(bodies.drain(..urgent_count).map(|body| body.key));
+    }
+    UrgentBodies { keys, lateness }
+}
+
+/// Removes and returns the bodies with the longest timeout, if two attempts of theirs cover the backlog.
+///
+/// A client with a shorter timeout needs more than an equal share of the capacity to stay alive. These
+/// bodies get their equal share first, so that their refusals depend only on the backlog.
+fn take_guaranteed_bodies<K>(bodies: &mut Vec<PlannedBody<K>>) -> Vec<PlannedBody<K>> {
+    let backlog_seconds: f64 = bodies.iter().map(|body| body.service_seconds).sum();
+    let max_timeout = bodies.iter().map(|body| body.waiter.timeout).max().unwrap_or_default();
+    let covers_backlog = |&count: &u32| backlog_seconds <= (max_timeout * count).as_secs_f64();
+    let Some(attempt_count) = (1..STOCK_ATTEMPT_COUNT).find(covers_backlog) else {
+        return Vec::new();
+    };
+    // Equal timeouts differ by the time that their requests took to reach the queue.
+    let is_guaranteed = |body: &mut PlannedBody<K>| {
+        body.waiter.timeout + body.waiter.get_deadline_margin() >= max_timeout
+            && body.attempt_count >= attempt_count
+    };
+    bodies.extract_if(.., is_guaranteed).map(|body| PlannedBody { attempt_count, ..body }).collect()
+}
+
+/// Gives `bodies` as few attempts as the share `capacity` of the set allows, and removes the newest
+/// uploads if it is too small for all.
+fn fit_bodies<K>(bodies: &mut Vec<PlannedBody<K>>, capacity: f64) {
+    let mut utilization = sum_utilizations(bodies);
+    if bodies.iter().map(|body| body.compute_utilization(1)).sum::<f64>() <= capacity {
+        bodies.iter_mut().for_each(|body| body.attempt_count = 1);
+    } else if utilization <= capacity {
+        // As many of the oldest uploads as possible need no third attempts.
+        for body in bodies {
+            let attempt_count = body.attempt_count.min(2);
+            utilization += body.compute_utilization(attempt_count) - body.get_utilization();
+            if utilization > capacity {
+                break;
+            }
+            body.attempt_count = attempt_count;
+        }
+    } else {
+        // Some uploads must fail. Third attempts would only let more of them start, and fail later.
+        utilization = 0.0;
+        let add_body = |body: &mut PlannedBody<K>| {
+            body.attempt_count = body.attempt_count.min(2);
+            utilization += body.get_utilization();
+            utilization
+        };
+        let sums = bodies.iter_mut().map(add_body);
+        let affordable_count = sums.take_while(|&utilization| utilization <= capacity).count();
+        keep_whole_uploads(bodies, affordable_count);
     }
 }
 
@@ -277,7 +335,15 @@ mod tests {
     fn create_waiter(now: Instant) -> Waiter {
         let timeout = Duration::from_secs(50);
         let deadline = now + timeout;
-        Waiter { upload: None, size: 0, retry_count: 0, can_be_resent: true, deadline, timeout }
+        Waiter {
+            upload: None,
+            size: 0,
+            retry_count: 0,
+            can_be_resent: true,
+            is_placeholder: false,
+            deadline,
+            timeout,
+        }
     }
 
     /// Returns the indexes of the urgent ones of `waiters`, which are empty bodies that take 1 s each.

@@ -32,7 +32,7 @@ pub use deadlines::{STOCK_ATTEMPT_COUNT, Waiter};
 pub use origin::{BodyOrigin, BodyProgress, BodySpeed};
 pub use pool::{Pool, PoolPermit, Requester, TransferablePermit};
 pub use read_credit::{Download, ReadCredits};
-pub use set_queue::{DelayPredictor, SetQueue, TARGET_DELAY};
+pub use set_queue::{Abandonment, DelayPredictor, SetQueue, TARGET_DELAY, report_if_abandoned};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -66,6 +66,9 @@ pub struct Request {
     pub attempt: u32,
     /// Shortens [`Limits::queue_timeout`] for a client that abandons requests sooner.
     pub timeout: Option<Duration>,
+    /// Whether the request ranks as if it had already waited for the rest of the queue timeout. That
+    /// holds for a client with a short `timeout` whose refusals the gateway extends.
+    pub has_waited: bool,
     /// The length of the body, or zero if it is unknown.
     pub size: u64,
     pub origin: BodyOrigin,

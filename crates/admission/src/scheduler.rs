@@ -125,13 +125,16 @@ impl Scheduler {
     pub(crate) fn create_entry(&mut self, request: Request, now: Instant) -> (Ticket, Entry) {
         let timeout = request.timeout.unwrap_or(Duration::MAX).min(self.limits.queue_timeout);
         let refusal_count = request.part.and_then(|part| self.refusal_counts.pop(&part));
+        // A placeholder for a retry continues the refused attempt, and is not the next one.
+        let refusal_count = refusal_count.filter(|_| !request.has_waited);
         let waiter = Waiter {
             upload: request.get_upload(),
             size: request.size,
             retry_count: refusal_count.unwrap_or(0).max(request.attempt.saturating_sub(1)),
             can_be_resent: request.part.is_some() || !request.origin.may_be_stream,
+            is_placeholder: false,
             deadline: now + timeout,
-            timeout,
+            timeout: if request.has_waited { self.limits.queue_timeout } else { timeout },
         };
         self.next_ticket += 1;
         (Ticket(self.next_ticket), Entry { request, waiter, charged_at: now })

@@ -37,6 +37,7 @@ async fn run_request(
         part: (rng.u8(..8) > 0).then(|| (upload, rng.u16(1..8))),
         attempt: if rng.bool() { 1 } else { rng.u32(..4) },
         timeout: rng.bool().then(|| generate_duration(&mut rng, 1000)),
+        has_waited: upload.nonce.is_multiple_of(2),
     };
     let wait_limit = limits.queue_timeout.min(request.timeout.unwrap_or(Duration::MAX));
     let arrival = Instant::now();

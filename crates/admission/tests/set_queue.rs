@@ -24,11 +24,27 @@ fn create_report(get_seconds: fn(u64) -> u64) -> DelayPredictor {
 
 fn create_waiter(nonce: u64, timeout: Duration) -> Waiter {
     let (upload, deadline) = (Some(UploadId { number: 1, nonce }), Instant::now() + timeout);
-    Waiter { upload, size: BODY_SIZE, retry_count: 0, can_be_resent: true, deadline, timeout }
+    Waiter {
+        upload,
+        size: BODY_SIZE,
+        retry_count: 0,
+        can_be_resent: true,
+        is_placeholder: false,
+        deadline,
+        timeout,
+    }
 }
 
 fn create_request(origin: BodyOrigin) -> Request {
-    Request { set: SetId(0), part: None, attempt: 1, timeout: None, size: BODY_SIZE, origin }
+    Request {
+        set: SetId(0),
+        part: None,
+        attempt: 1,
+        timeout: None,
+        has_waited: false,
+        size: BODY_SIZE,
+        origin,
+    }
 }
 
 /// Returns after how many tenths of a second each of `waiters` is granted. Its ticket is its index.
@@ -198,4 +214,14 @@ async fn body_without_a_permit_keeps_its_grant_only_if_its_sender_is_not_slow() 
         assert!(futures::poll!(&mut waiting).is_pending());
         assert_eq!(Arc::strong_count(&grant_token) - 1, expected_count, "{speed:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_bodies_leave_the_longer_delay_to_the_deadlines_of_smaller_ones() {
+    let small = create_waiter(1, Duration::from_secs(1));
+    let large = Waiter { size: BODY_SIZE + 1, ..small };
+    let waiters = [create_waiter(1, TIMEOUT), large, small];
+    let report: DelayPredictor = Arc::new(|_, bytes| Duration::from_millis(6000 + (bytes >> 20)));
+    // The first two go as probes.
+    assert_eq!(measure_waits(&SetQueue::default(), &waiters, report).await, [0, 21, 1]);
 }

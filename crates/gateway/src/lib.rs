@@ -51,6 +51,7 @@ pub use objects::OpenObject;
 pub use outages::OutageDeadlines;
 pub use permits::{
     BodyRequest, BodySource, MIN_REQUEST_TIMEOUT, MIN_START_TIMEOUT, UploadChecksum, WriteError,
+    create_set_gate,
 };
 pub use policy::run_with_change_source;
 pub use put::MAX_INLINE_SIZE;

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use barrow_admission::{Admission, BodyOrigin, Permit, Refusal, SetGate, SetGrant, TARGET_DELAY};
+use barrow_admission::{
+    Admission, BodyOrigin, Permit, Refusal, SetGate, SetGrant, TARGET_DELAY, report_if_abandoned,
+};
 use barrow_protocol::StoreError;
 use barrow_set_client::{Body, BodyError, SetClient, WriteKind};
 use barrow_types::{
@@ -47,6 +49,8 @@ pub struct BodyRequest<'a> {
     pub attempt: u32,
     /// Shortens the timeout of the queue for a client that abandons requests sooner.
     pub deadline: Option<Instant>,
+    /// See [`barrow_admission::Request::has_waited`].
+    pub has_waited: bool,
     pub source: &'a mut dyn BodySource,
 }
 
@@ -114,7 +118,7 @@ impl Gateway {
     pub(crate) async fn write_with_permit<W: BodyWrite>(
         &self,
         part: Option<(UploadId, PartNumber)>,
-        BodyRequest { admission, attempt, deadline, source }: BodyRequest<'_>,
+        BodyRequest { admission, attempt, deadline, has_waited, source }: BodyRequest<'_>,
         mut write: W,
     ) -> Result<W::Output, WriteError> {
         let request = barrow_admission::Request {
@@ -122,13 +126,17 @@ impl Gateway {
             part,
             attempt,
             timeout: deadline.map(|deadline| deadline - Instant::now()),
+            has_waited,
             size: source.get_declared_length(),
             origin: BodyOrigin { contended_key: write.find_contended_key(), ..source.get_origin() },
         };
         let kind = part.map_or(WriteKind::NewUpload, |_| WriteKind::Other);
         let start_signal = source.get_start_signal().clone();
+        let (upload, arrival, set) = (part.map(|(id, _)| id), Instant::now(), write.get_set());
+        let acquisition = admission.acquire_permit(request, create_set_gate(set));
         let mut decision =
-            admission.acquire_permit(request, create_set_gate(write.get_set())).await;
+            report_if_abandoned(acquisition, upload, arrival, |it| set.report_abandonment(it))
+                .await;
         let mut cause = None;
         loop {
             let permit =
@@ -158,13 +166,16 @@ impl Gateway {
             mark_rare_branch!("a request returns to the queue");
             let permit = Arc::into_inner(permit).expect("only a commit shares the permit");
             let set = write.get_set();
-            decision = permit.return_to_queue(set.id, create_set_gate(set)).await;
+            let acquisition = permit.return_to_queue(set.id, create_set_gate(set));
+            decision =
+                report_if_abandoned(acquisition, upload, arrival, |it| set.report_abandonment(it))
+                    .await;
         }
     }
 }
 
-/// An inline object writes no shard, so it needs only a write quorum.
-fn create_set_gate(set: &SetClient) -> SetGate {
+/// Returns how a body waits for `set`. An inline object writes no shard, so it needs only a write quorum.
+pub fn create_set_gate(set: &SetClient) -> SetGate {
     let set = set.clone();
     Arc::new(move |waiter| {
         let set = set.clone();

@@ -9,7 +9,8 @@ use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     AwaitGrant, ChangeFaults, ControlScrub, DiskScanRequest, FinishGrant, FormatDisk, GatewayLoad,
     GetConfigSummary, GetGatewayLoad, IsPutRunning, ListQuotaReports, ListUnreachableSets,
-    PredictHintDelivery, QueueOutcome, ReportQuotaUsage, ScanIndexes, SetFaultErrno, StartRepair,
+    PredictHintDelivery, QueueOutcome, ReportAbandonment, ReportQuotaUsage, ScanIndexes,
+    SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
 use barrow_types::SetId;
@@ -43,6 +44,12 @@ impl NodeHandler<AwaitGrant> for Node {
 impl NodeHandler<FinishGrant> for Node {
     async fn handle_call(self: &Arc<Self>, call: FinishGrant) {
         self.cluster.find_set(call.set).inspect(|set| set.finish_queued_body(call));
+    }
+}
+
+impl NodeHandler<ReportAbandonment> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ReportAbandonment) {
+        self.cluster.find_set(call.set).inspect(|set| set.record_abandonment(call));
     }
 }
 

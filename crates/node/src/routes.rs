@@ -121,6 +121,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
 
     router.add_node_call::<AwaitGrant>();
     router.add_node_call::<FinishGrant>();
+    router.add_node_call::<ReportAbandonment>();
     router.add_node_call::<ListUnreachableSets>();
 
     router.add_disk_call::<Replica, CancelShard>();

@@ -6,11 +6,14 @@ use std::time::Duration;
 use barrow_admission::{
     BodyOrigin, Download, Pool, PoolPermit, Refusal, Requester, TransferablePermit,
 };
-use barrow_gateway::{BodyRequest, BodySource, MIN_START_TIMEOUT, OutageDeadlines};
+use barrow_gateway::{
+    BodyRequest, BodySource, MIN_START_TIMEOUT, OutageDeadlines, create_set_gate,
+};
 use barrow_protocol::StoreError;
 use barrow_types::SetId;
+use futures::FutureExt;
 use http::header::USER_AGENT;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::deadlines::REQUEST_TIMEOUT;
 use crate::error::{ErrorCode, Result, S3Error};
@@ -158,6 +161,7 @@ impl Request {
             admission: &self.service.pools.bodies,
             attempt: self.estimate_attempt_number(),
             deadline: Some(deadline),
+            has_waited: self.get_unread_body_timeout().is_some() && self.is_retry(),
             source,
         }
     }
@@ -165,25 +169,53 @@ impl Request {
     /// Returns when a part, object or copy that has not started gets SlowDown.
     pub fn get_queue_deadline(&self) -> Instant {
         // A SlowDown costs a client less of its retry quota than a timeout does.
-        let has_body = !self.head.headers.contains_key("x-amz-copy-source");
-        let body_timeout = self.profile.max_unread_body_time.filter(|_| has_body);
-        let client_timeout = body_timeout.unwrap_or(self.profile.max_queue_time);
+        let client_timeout = self.get_unread_body_timeout().unwrap_or(self.profile.max_queue_time);
         self.arrival + client_timeout.min(self.service.pools.bodies.get_queue_timeout())
     }
 
-    /// Returns a function that extends the SlowDown of a retry by the Rust SDK to the queue
-    /// timeout. That client would otherwise use all of its attempts within 20 s.
+    fn get_unread_body_timeout(&self) -> Option<Duration> {
+        let has_body = !self.head.headers.contains_key("x-amz-copy-source");
+        self.profile.max_unread_body_time.filter(|_| has_body)
+    }
+
+    /// Returns a function that extends the SlowDown of a body of the Rust SDK, up to the queue timeout.
+    /// That client would otherwise use all of its attempts within 20 s.
     pub fn create_refusal_pacer(
         &self,
         operation: Operation,
-    ) -> impl Fn(S3Error) -> S3Error + use<> {
+    ) -> impl FnOnce(S3Error) -> S3Error + use<> {
         let needs_pacing = matches!(operation, Operation::PutObject | Operation::UploadPart)
-            && self.profile.max_unread_body_time.is_some()
-            && self.is_retry();
-        let end = self.arrival + self.service.pools.bodies.get_queue_timeout();
+            && self.get_unread_body_timeout().is_some();
+        let response_end = needs_pacing.then(|| self.wait_until_retry_is_due().boxed().shared());
         move |error| S3Error {
-            response_end: (needs_pacing && error.code == ErrorCode::SlowDown).then_some(end),
+            response_end: response_end.filter(|_| error.code == ErrorCode::SlowDown),
             ..error
+        }
+    }
+
+    /// After a first attempt, the retry is due when its turn in the queue has come. If a retry is
+    /// refused too, the queue cannot tell when the body would start, so it waits for the whole timeout.
+    fn wait_until_retry_is_due(&self) -> impl Future<Output = ()> + use<> {
+        let admission = self.service.pools.bodies.clone();
+        let (end, is_retry) = (self.arrival + admission.get_queue_timeout(), self.is_retry());
+        let (queue_deadline, set) = (self.get_queue_deadline(), self.guess_set());
+        let placeholder = barrow_admission::Request {
+            set: set.id,
+            part: self.get_upload_id().ok().zip(self.get_part_number().ok()),
+            attempt: 1,
+            timeout: None,
+            has_waited: true,
+            size: self.parse_header("content-length").ok().flatten().unwrap_or(0),
+            origin: self.create_upload_monitor().0,
+        };
+        async move {
+            if is_retry {
+                sleep_until(end).await;
+            } else if Instant::now() >= queue_deadline {
+                tokio::spawn(
+                    admission.reserve_retry(placeholder, create_set_gate(&set), end).await,
+                );
+            }
         }
     }
 

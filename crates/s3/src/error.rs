@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use ErrorCode::*;
+use futures::future::{BoxFuture, Shared};
 use http::{HeaderName, StatusCode};
-use tokio::time::Instant;
 
 pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 
@@ -108,8 +108,8 @@ pub struct S3Error {
     pub(crate) details: Vec<(&'static str, String)>,
     /// Whether a retry succeeds only with a later signature.
     pub(crate) is_stale: bool,
-    /// Until when whitespace extends the response, which delays the client's next attempt.
-    pub(crate) response_end: Option<Instant>,
+    /// Whitespace extends the response until this is ready, which delays the client's next attempt.
+    pub(crate) response_end: Option<Shared<BoxFuture<'static, ()>>>,
 }
 
 impl S3Error {

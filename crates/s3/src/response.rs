@@ -10,7 +10,7 @@ use http::header::{CONTENT_TYPE, IntoHeaderName, RETRY_AFTER};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::error::{Result, S3Error};
 use crate::protocol::checksum::{ChecksumFields, TYPE_HEADER, get_names, get_type_name};
@@ -109,12 +109,15 @@ impl S3Error {
     }
 }
 
-fn append_whitespace_until(body: ResponseBody, end: Instant) -> ResponseBody {
-    let whitespace = stream::unfold((), move |()| async move {
+fn append_whitespace_until(
+    body: ResponseBody,
+    end: impl Future<Output = ()> + Send + 'static,
+) -> ResponseBody {
+    let whitespace = stream::unfold((), |()| async {
         sleep(KEEP_ALIVE_INTERVAL).await;
-        (Instant::now() < end).then(|| (Ok(Bytes::from(" ".repeat(16))), ()))
+        Some((Ok(Bytes::from(" ".repeat(16))), ()))
     });
-    create_streaming_body(body.into_data_stream().chain(whitespace))
+    create_streaming_body(body.into_data_stream().chain(whitespace.take_until(end)))
 }
 
 impl ChecksumFields {

@@ -7,6 +7,7 @@
 //! The queue is advice, and is kept only in memory. The disks confirm each grant, so a lost queue or a
 //! second one affects only the order.
 
+mod client_timeouts;
 mod state;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use self::client_timeouts::{Abandonment, report_if_abandoned};
 use self::state::{QueueState, TicketId};
 use crate::deadlines::Waiter;
 use crate::ticker::Ticker;
@@ -99,6 +101,11 @@ impl SetQueue {
             state.queue.finish_grant(ticket, report, Instant::now());
             state.publish_grants();
         });
+    }
+
+    /// Plans the upload's other parts with the timeout that its client has shown.
+    pub fn record_abandonment(&self, abandonment: Abandonment) {
+        self.change_state(|state| state.queue.client_timeouts.record_abandonment(abandonment));
     }
 
     fn change_state(&self, change: impl FnOnce(&mut State)) {

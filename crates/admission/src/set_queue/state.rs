@@ -5,15 +5,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use barrow_types::UploadId;
-use lru::LruCache;
 use tokio::time::Instant;
 
+use super::client_timeouts::ClientTimeouts;
 use super::{DelayPredictor, TARGET_DELAY};
-use crate::deadlines::{DeadlinePlanner, MAX_TRACKED_UPLOADS, PLAN_INTERVAL, Waiter};
+use crate::deadlines::{DeadlinePlanner, PLAN_INTERVAL, Waiter};
 
 /// A body whose deadline is near starts at up to this write delay, as do those ahead of it. With a queue
 /// timeout, that is below the 60 s for which stock clients wait.
 const NEAR_DEADLINE_DELAY: Duration = Duration::from_millis(7500);
+/// A larger body starts only at the target delay. The disks count a part of each such body for as long as
+/// they write it, so enough of them would hold the delay at their limit for minutes. The delay beyond
+/// the target stays available for the deadlines of smaller bodies.
+const MAX_HURRIED_BODY_SIZE: u64 = 1 << 30;
 /// The disks refuse a granted body if its delay is this much longer than the queue allows. The queue's
 /// estimate is too short if the disks have idled for late bodies, or if there is a second queue.
 const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
@@ -51,8 +55,7 @@ pub(super) struct QueueState {
     /// When the latest report or grant will be [`PROBE_INTERVAL`] old.
     probe_due_at: Instant,
     mean_body_bytes: u64,
-    /// The uploads whose clients have a shorter timeout than their gateways know of.
-    short_timeout_uploads: LruCache<UploadId, ()>,
+    pub client_timeouts: ClientTimeouts,
 }
 
 impl QueueState {
@@ -68,7 +71,7 @@ impl QueueState {
             reported_at: now,
             probe_due_at: now,
             mean_body_bytes: 0,
-            short_timeout_uploads: LruCache::sparse(MAX_TRACKED_UPLOADS),
+            client_timeouts: ClientTimeouts::new(),
         }
     }
 
@@ -80,12 +83,8 @@ impl QueueState {
         }
     }
 
-    pub fn add_waiter(&mut self, ticket: TicketId, mut waiter: Waiter, now: Instant) {
+    pub fn add_waiter(&mut self, ticket: TicketId, waiter: Waiter, now: Instant) {
         self.planner.advance_time(now, !self.waiting.is_empty());
-        if waiter.upload.is_some_and(|upload| self.short_timeout_uploads.promote(&upload)) {
-            waiter.timeout /= 2;
-            waiter.deadline -= waiter.timeout;
-        }
         self.mean_body_bytes = match self.mean_body_bytes {
             0 => waiter.get_cost_bytes(),
             mean => mean - mean / SIZE_SAMPLE_COUNT + waiter.get_cost_bytes() / SIZE_SAMPLE_COUNT,
@@ -96,13 +95,7 @@ impl QueueState {
 
     pub fn remove_waiter(&mut self, ticket: TicketId, now: Instant) {
         self.planner.advance_time(now, !self.waiting.is_empty());
-        // Many HTTP clients give up after 30 s, and would do so in each attempt.
-        if let Some(waiter @ Waiter { upload: Some(upload), .. }) = self.waiting.remove(&ticket)
-            && waiter.deadline - now <= waiter.timeout / 2
-            && !waiter.is_deadline_near(now)
-        {
-            self.short_timeout_uploads.put(upload, ());
-        }
+        self.waiting.remove(&ticket);
     }
 
     /// Ends the grant of `ticket`, if it has one, and adopts the `report` of its disks.
@@ -111,7 +104,9 @@ impl QueueState {
     /// report arrived, only one with a longer delay replaces it.
     pub fn finish_grant(&mut self, ticket: TicketId, report: Option<DelayPredictor>, now: Instant) {
         let grant = self.granted.remove(&ticket);
-        let Some(report) = report else { return };
+        let Some(report) = report else {
+            return self.planner.record_unused_grant(grant.map_or(0, |(bytes, _)| bytes));
+        };
         let is_concurrent = grant.is_some_and(|(_, granted_at)| granted_at < self.reported_at);
         if !is_concurrent || report(None, 0) >= self.estimate_delay(None, 0, now) {
             (self.predict_delay, self.reported_at) = (report, now);
@@ -183,7 +178,9 @@ impl QueueState {
     /// Orders the urgent bodies first, then PutObjects and the parts of the oldest uploads by their
     /// arrival, and then the other parts by the age of their upload.
     fn plan_order(&mut self, now: Instant) {
-        let mut waiters = Vec::from_iter(self.waiting.iter().map(|(&id, &waiter)| (id, waiter)));
+        let apply_timeout = |(&id, &waiter)| (id, self.client_timeouts.apply_timeout(waiter, now));
+        let planned = BTreeMap::from_iter(self.waiting.iter().map(apply_timeout));
+        let mut waiters = Vec::from_iter(planned.iter().map(|(&id, &waiter)| (id, waiter)));
         waiters.sort_by_key(|(_, waiter)| waiter.get_creation_order());
         // Each estimate can be too slow, which would give up uploads needlessly: that of the grants
         // after a stall, and that of the disks while different uploads wait for different slow ones.
@@ -191,9 +188,10 @@ impl QueueState {
             / RATE_SAMPLE_BYTES as f64)
             .min(self.planner.get_seconds_per_byte());
         self.order = self.planner.create_plan(&waiters, seconds_per_byte, now).urgent.into();
-        let is_near = |ticket| self.waiting[ticket].is_deadline_near(now);
+        let is_near = |ticket| planned[ticket].is_deadline_near(now);
         let hurried_count = self.order.iter().rposition(is_near).map_or(0, |index| index + 1);
-        self.hurried = self.order.iter().take(hurried_count).copied().collect();
+        let is_small = |ticket: &&TicketId| planned[ticket].size <= MAX_HURRIED_BODY_SIZE;
+        self.hurried = self.order.iter().take(hurried_count).filter(is_small).copied().collect();
         let body_time = self.predict_service_time(self.mean_body_bytes);
         let started_count =
             (TARGET_DELAY.div_duration_f64(body_time) as u64).min(MAX_STARTED_BODY_COUNT);

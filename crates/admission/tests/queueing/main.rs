@@ -167,3 +167,70 @@ async fn slow_set_does_not_slow_another() {
     let outcomes = run_model(scenario).await;
     assert!(outcomes.iter().all(|outcome| outcome.goodput > 0.95), "{outcomes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_leave_the_queue_briefly_need_no_third_attempts() {
+    for start_seconds in [40, 90] {
+        let interruption = Some((Duration::from_secs(start_seconds), Duration::from_secs(2)));
+        let scenario = Scenario { interruption, ..Scenario::new(Clients::new(40), 94) };
+        let outcome = run_one_group(scenario).await;
+        assert!(
+            outcome.failed_masters.is_empty() && outcome.parts_by_attempt[2] == 0,
+            "{outcome:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn newest_uploads_survive_whatever_timeout_their_clients_have() {
+    for seconds in [15, 20, 40] {
+        let client_timeout = Duration::from_secs(seconds);
+        let clients = Clients { client_timeout, ..Clients::new(24) };
+        let outcome = run_one_group(Scenario::new(clients, seconds / 2)).await;
+        assert!(outcome.failed_masters.is_empty(), "{seconds} s: {outcome:?}");
+    }
+}
+
+/// The clients are like the SDK for Rust with 5 s, and like that for C++ with 25 s.
+fn create_clients_with_timeout(seconds: u64, count: usize) -> Clients {
+    let queue_timeout = Some(Duration::from_secs(seconds));
+    Clients { queue_timeout, has_paced_refusals: seconds == 5, ..Clients::new(count) }
+}
+
+/// Returns the outcomes of older clients like `short_timeout_clients`, and of newer ones like boto3.
+/// Each client adds 0.8 s of backlog.
+async fn run_mixed_clients(short_timeout_clients: Clients, boto3_count: usize) -> Vec<Outcome> {
+    let boto3_clients =
+        Clients { start_delay: Duration::from_secs(5), ..Clients::new(boto3_count) };
+    run_model(Scenario {
+        part_times: vec![Duration::from_millis(50)],
+        groups: vec![short_timeout_clients, boto3_clients],
+        ..Scenario::new(boto3_clients, 1)
+    })
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_with_short_timeouts_cause_no_refusal_of_others_and_survive_a_peak() {
+    for (seconds, count, boto3_count) in [(5, 30, 25), (5, 50, 5), (25, 30, 25)] {
+        let clients = create_clients_with_timeout(seconds, count);
+        let outcomes = run_mixed_clients(clients, boto3_count).await;
+        assert!(outcomes.iter().all(|it| it.failed_masters.is_empty()), "{outcomes:?}");
+        assert_eq!(outcomes[1].parts_by_attempt[1..], [0, 0], "{outcomes:?}");
+        assert!(outcomes[0].goodput + outcomes[1].goodput > 0.9, "{outcomes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sdk_for_cpp_leaves_others_their_two_attempts_at_twice_the_peak() {
+    let outcome = run_mixed_clients(create_clients_with_timeout(25, 75), 40).await.remove(1);
+    assert!(outcome.failed_masters.is_empty() && outcome.parts_by_attempt[2] == 0, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "boto3 needed third attempts")]
+async fn sdk_for_rust_leaves_others_their_two_attempts_at_twice_the_peak() {
+    let outcome = run_mixed_clients(create_clients_with_timeout(5, 60), 50).await.remove(1);
+    assert!(outcome.failed_masters.is_empty(), "{outcome:?}");
+    assert_eq!(outcome.parts_by_attempt[2], 0, "boto3 needed third attempts");
+}

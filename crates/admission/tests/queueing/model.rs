@@ -2,6 +2,7 @@
 //! that write one part at a time.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use barrow_admission::{
     Admission, BodyOrigin, BodyProgress, BodySpeed, DelayPredictor, Limits, Request, SetGate,
-    SetGrant, SetQueue, Waiter,
+    SetGrant, SetQueue, Waiter, report_if_abandoned,
 };
 use barrow_types::{PartNumber, SetId, Timestamp, UploadId};
 use fastrand::Rng;
@@ -18,7 +19,7 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 const PARTS_IN_FLIGHT: usize = 16;
 const PART_SIZE: u64 = 64 << 20;
@@ -34,6 +35,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Clients {
     pub count: usize,
     pub set_index: usize,
+    /// When the clients start their first masters.
+    pub start_delay: Duration,
     /// A master that is still running at the end of a closed-loop run ends early.
     pub parts_per_master: u16,
     /// The time for which one part occupies a client's link.
@@ -43,6 +46,8 @@ pub struct Clients {
     /// False if each body has a link of its own, as when the round trip limits a connection.
     pub shares_link: bool,
     pub queue_timeout: Option<Duration>,
+    /// Whether the gateway extends its refusals, as it does for the SDK for Rust.
+    pub has_paced_refusals: bool,
     /// After this long without an answer, the client abandons an attempt. No node knows of it.
     pub client_timeout: Duration,
     /// Zero for clients without a retry quota.
@@ -56,11 +61,13 @@ impl Clients {
         Self {
             count,
             set_index: 0,
+            start_delay: Duration::ZERO,
             parts_per_master: 10_000,
             transfer_time: Duration::ZERO,
             chunk_count: 16,
             shares_link: true,
             queue_timeout: None,
+            has_paced_refusals: false,
             client_timeout: Duration::from_mins(1),
             retry_cost: 5,
             arrival_interval: None,
@@ -78,6 +85,8 @@ pub struct Scenario {
     pub commit_time: Duration,
     /// How long the sets write nothing at the start.
     pub stall_time: Duration,
+    /// When all waiting bodies leave the queues of their sets, and how long they stay away.
+    pub interruption: Option<(Duration, Duration)>,
     pub groups: Vec<Clients>,
     pub duration: Duration,
 }
@@ -96,6 +105,7 @@ impl Scenario {
             part_times: vec![Duration::from_secs(in_flight_seconds) / part_count],
             commit_time: Duration::ZERO,
             stall_time: Duration::ZERO,
+            interruption: None,
             groups: vec![clients],
             duration: Duration::from_mins(5),
         }
@@ -124,6 +134,7 @@ struct Set {
     /// The ticket and the time of each part that is open, and still arriving.
     announcements: Mutex<Vec<(u64, Instant)>>,
     next_ticket: AtomicU64,
+    interruption: Option<Range<Instant>>,
 }
 
 impl Set {
@@ -140,17 +151,32 @@ impl Set {
     }
 
     async fn wait_for_grant(self: Arc<Self>, waiter: Waiter) -> SetGrant {
-        let guard = Box::new(TicketGuard(self.clone(), self.next_ticket.fetch_add(1, Relaxed)));
+        if let Some(Range { start, end }) = self.interruption {
+            if Instant::now() < start
+                && let Ok(grant) = timeout_at(start, self.queue_body(waiter)).await
+            {
+                return grant;
+            }
+            sleep_until(end).await;
+        }
+        self.queue_body(waiter).await
+    }
+
+    async fn queue_body(self: &Arc<Self>, waiter: Waiter) -> SetGrant {
+        let guard =
+            Box::new(TicketGuard(self.clone(), self.next_ticket.fetch_add(1, Relaxed), waiter));
         let delay_limit = self.queue.wait_for_grant(guard.1, waiter, self.create_report()).await;
         SetGrant { delay_limit: delay_limit.expect("only the guard finishes the ticket"), guard }
     }
 }
 
-struct TicketGuard(Arc<Set>, u64);
+struct TicketGuard(Arc<Set>, u64, Waiter);
 
 impl Drop for TicketGuard {
     fn drop(&mut self) {
-        self.0.queue.finish_ticket(self.1, Some(self.0.create_report()));
+        self.0
+            .queue
+            .finish_ticket(self.1, (!self.2.is_placeholder).then(|| self.0.create_report()));
     }
 }
 
@@ -211,14 +237,19 @@ impl Client<'_> {
             part: Some(part),
             attempt,
             timeout: self.group.queue_timeout,
+            has_waited: self.group.has_paced_refusals && attempt > 1,
             size: PART_SIZE,
             origin: origin.clone(),
         };
-        let mut decision = node.acquire_permit(request, gate.clone()).await;
+        let refusal_end = Instant::now() + scenario.limits.queue_timeout;
+        let (arrival, report) = (Instant::now(), |it| set.queue.record_abandonment(it));
+        let acquisition = node.acquire_permit(request.clone(), gate.clone());
+        let mut decision = report_if_abandoned(acquisition, Some(part.0), arrival, report).await;
         while let Ok(permit) = decision {
             self.outcome.borrow_mut().open_count += 1;
             if set.measure_delay() > permit.get_delay_limit() {
-                decision = permit.return_to_queue(set_id, gate.clone()).await;
+                let acquisition = permit.return_to_queue(set_id, gate.clone());
+                decision = report_if_abandoned(acquisition, Some(part.0), arrival, report).await;
                 continue;
             }
             let id = set.next_ticket.fetch_add(1, Relaxed);
@@ -232,6 +263,11 @@ impl Client<'_> {
                 sleep_until(end + scenario.commit_time).await;
             }
             return has_arrived;
+        }
+        if self.group.has_paced_refusals && attempt == 1 {
+            tokio::spawn(node.reserve_retry(request, gate, refusal_end).await);
+        } else if self.group.has_paced_refusals {
+            sleep_until(refusal_end).await;
         }
         false
     }
@@ -285,6 +321,9 @@ impl Client<'_> {
     }
 
     async fn upload_masters(self) {
+        if !self.group.start_delay.is_zero() {
+            sleep(self.group.start_delay).await;
+        }
         let mut running = FuturesUnordered::new();
         while self.is_running() {
             let Some(interval) = self.group.arrival_interval else {
@@ -309,6 +348,8 @@ pub async fn run_model(scenario: Scenario) -> Vec<Outcome> {
         busy_until: Mutex::new(started_at + scenario.stall_time),
         announcements: Mutex::default(),
         next_ticket: AtomicU64::new(0),
+        interruption: (scenario.interruption)
+            .map(|(start, duration)| started_at + start..started_at + start + duration),
     };
     let model = &Model {
         nodes: (0..scenario.node_count).map(|_| Admission::new(scenario.limits)).collect(),

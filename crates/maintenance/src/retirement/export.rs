@@ -356,7 +356,7 @@ struct ExportSource(DecodedBody);
 
 impl ExportSource {
     fn create_request<'a>(&'a mut self, admission: &'a Admission) -> BodyRequest<'a> {
-        BodyRequest { admission, attempt: 1, deadline: None, source: self }
+        BodyRequest { admission, attempt: 1, deadline: None, has_waited: false, source: self }
     }
 }
 

@@ -68,6 +68,19 @@ impl NodeCall for FinishGrant {
     type Reply = ();
 }
 
+/// Tells the queue that a client has left, which suggests its timeout. An older program ignores it.
+#[derive(Serialize, Deserialize)]
+pub struct ReportAbandonment {
+    pub set: SetId,
+    pub upload: UploadId,
+    pub wait_time: Duration,
+}
+
+impl NodeCall for ReportAbandonment {
+    const METHOD: &str = "admission.report_abandonment";
+    type Reply = ();
+}
+
 /// Asks of which sets a node reaches no write quorum. It probes these, and those that it suspects.
 #[derive(Serialize, Deserialize)]
 pub struct ListUnreachableSets(pub BTreeSet<SetId>);

@@ -1,8 +1,8 @@
 //! The host's side of the queue of a set.
 
-use barrow_admission::Waiter;
+use barrow_admission::{Abandonment, Waiter};
 use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::{AwaitGrant, FinishGrant, QueueOutcome};
+use barrow_protocol::messages::{AwaitGrant, FinishGrant, QueueOutcome, ReportAbandonment};
 use tokio::time::{Instant, sleep_until};
 
 use super::create_predictor;
@@ -14,7 +14,15 @@ impl SetClient {
         let AwaitGrant { upload, size, retry_count, can_be_resent, .. } = call;
         let timeout = call.timeout.min(AwaitGrant::TIMEOUT);
         let deadline = Instant::now() + call.remaining_time.min(timeout);
-        let waiter = Waiter { upload, size, retry_count, can_be_resent, deadline, timeout };
+        let waiter = Waiter {
+            upload,
+            size,
+            retry_count,
+            can_be_resent,
+            is_placeholder: false,
+            deadline,
+            timeout,
+        };
         let last_known_delay = create_predictor(call.last_known_load);
         let delay_limit = tokio::select! {
             biased;
@@ -23,6 +31,11 @@ impl SetClient {
             () = self.nodes.wait_until_silent(call.gateway) => None,
         };
         delay_limit.map_or(QueueOutcome::Dropped, QueueOutcome::Granted)
+    }
+
+    pub fn record_abandonment(&self, call: ReportAbandonment) {
+        let ReportAbandonment { upload, wait_time, .. } = call;
+        self.queue.hosted.record_abandonment(Abandonment { upload, wait_time });
     }
 
     pub fn finish_queued_body(&self, call: FinishGrant) {

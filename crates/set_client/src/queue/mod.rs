@@ -10,9 +10,12 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_admission::{SetGrant, SetQueue, TARGET_DELAY, Waiter};
+use barrow_admission::{Abandonment, SetGrant, SetQueue, TARGET_DELAY, Waiter};
 use barrow_erasure::DATA_SHARD_COUNT;
-use barrow_protocol::messages::{AwaitGrant, FinishGrant, QueueOutcome, WriteLoad};
+use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::messages::{
+    AwaitGrant, FinishGrant, QueueOutcome, ReportAbandonment, WriteLoad,
+};
 use barrow_types::{Limit, NodeId, SET_SIZE, UploadId, mark_rare_branch};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -80,7 +83,9 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         let Self { set, waiter, call, granted_at } = self;
-        let load = granted_at.and_then(|time| set.find_load_since(time));
+        let load = granted_at
+            .filter(|_| !waiter.is_placeholder)
+            .and_then(|time| set.find_load_since(time));
         {
             let mut local = set.queue.local.lock();
             local.total_bytes -= waiter.size;
@@ -132,10 +137,18 @@ impl SetClient {
             }
             local.record_load(&load, None);
         }
+        let (ticket, load) = (self.environment.generate_u64(), Some(encode_load(load)));
+        self.notify_host(&FinishGrant { set: self.id, ticket, load });
+    }
+
+    pub fn report_abandonment(&self, Abandonment { upload, wait_time }: Abandonment) {
+        self.notify_host(&ReportAbandonment { set: self.id, upload, wait_time });
+    }
+
+    fn notify_host(&self, call: &impl NodeCall<Reply = ()>) {
         let is_silent = |&host: &NodeId| self.nodes.liveness.is_silent(host);
         if let Some(host) = self.list_hosts().into_iter().find(|host| !is_silent(host)) {
-            let (ticket, load) = (self.environment.generate_u64(), Some(encode_load(load)));
-            drop(self.call_node(host, &FinishGrant { set: self.id, ticket, load }));
+            drop(self.call_node(host, call));
         }
     }
 

@@ -61,7 +61,15 @@ fn part_that_is_replaced_during_the_last_check_of_its_upload_is_not_acknowledged
                 async { SetGrant { delay_limit: Duration::MAX, guard: Box::new(()) } }.boxed()
             });
             let (set, origin) = (owner.set.id, Default::default());
-            let request = Request { set, part: None, attempt: 1, timeout: None, size: 0, origin };
+            let request = Request {
+                set,
+                part: None,
+                attempt: 1,
+                timeout: None,
+                has_waited: false,
+                size: 0,
+                origin,
+            };
             let permit = Admission::new(limits).acquire_permit(request, gate).await.map(Arc::new);
             let signing_time = SigningTime::Header(now.subtract_duration(Duration::from_secs(5)));
             let (upload, request) =

@@ -101,7 +101,13 @@ pub struct CheckedSource<'a, B> {
 impl<B: Body> CheckedSource<'_, B> {
     /// `attempt` counts from 1.
     pub fn create_request(&mut self, attempt: u32) -> BodyRequest<'_> {
-        BodyRequest { admission: &self.checker.admission, attempt, deadline: None, source: self }
+        BodyRequest {
+            admission: &self.checker.admission,
+            attempt,
+            deadline: None,
+            has_waited: false,
+            source: self,
+        }
     }
 
     /// Checks a refusal, and returns the error that stands for it.

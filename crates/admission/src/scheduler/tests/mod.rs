@@ -20,6 +20,7 @@ fn create_request(set: u32, upload: u64, part: PartNumber, attempt: u32) -> Requ
         part: Some((UploadId { number: 1, nonce: upload }, part)),
         attempt,
         timeout: None,
+        has_waited: false,
         size: 20 << 20,
         origin: Default::default(),
     }

@@ -118,9 +118,27 @@ async fn refused_retry_or_copy_of_the_rust_sdk_lasts_for_the_queue_timeout() -> 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the refusal ended early")]
-async fn sdk_for_rust_waits_as_long_as_boto3() {
-    check_refusal_duration(("content-length", "1"), "attempt=1; max=3").await.unwrap();
+async fn sdk_for_rust_waits_as_long_as_boto3() -> Result<()> {
+    check_refusal_duration(("content-length", "1"), "attempt=1; max=3").await
+}
+
+#[tokio::test]
+async fn first_refusal_of_the_rust_sdk_keeps_its_turn_and_ends_with_it() -> Result<()> {
+    let settings =
+        [("admission.permits", "1"), ("admission.queue_timeout", "1h"), ("s3.max_body_lag", "1h")];
+    let (cluster, _) = start_small_cluster(&settings).await?;
+    let mut holder = start_put(&cluster, 1).await?;
+    holder.expect_response(CONTINUE).await?;
+    let headers =
+        [("content-length", "1"), ("connection", "close"), ("user-agent", "aws-sdk-rust/1.3.5")];
+    let head = sign_head(&cluster, "PUT /masters/refused", &headers)?;
+    let mut refused = RawConnection::open(&cluster, &head).await?;
+    refused.expect_response("HTTP/1.1 503").await?;
+    wait_for_queue_depth(&cluster, 1).await?;
+
+    holder.send_bytes(b"a").await?;
+    while !refused.read_head().await?.is_empty() {}
+    wait_for_queue_depth(&cluster, 0).await
 }
 
 #[tokio::test]
