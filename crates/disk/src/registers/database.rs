@@ -215,7 +215,7 @@ impl Database {
 
     /// Creates the tables if necessary, and fills the state that is kept in memory.
     fn load_tables(&self) -> Result<(), Failure> {
-        let transaction = self.redb.begin_write()?;
+        let transaction = self.begin_write()?;
         transaction.open_table(INDEX_TABLE)?;
         if let Some(stored) = transaction.open_table(MEMBER_TABLE)?.get(())? {
             *self.member_state.lock() = MemberState::from_bytes(stored.value())?;
@@ -454,6 +454,14 @@ impl Database {
         Ok(is_appended)
     }
 
+    /// After a commit in one phase, redb takes a damaged page for a torn commit, and silently opens the
+    /// previous one. The log no longer has those changes, so the damage must count as corruption.
+    fn begin_write(&self) -> Result<redb::WriteTransaction, Failure> {
+        let mut transaction = self.redb.begin_write()?;
+        transaction.set_two_phase_commit(true);
+        Ok(transaction)
+    }
+
     /// Commits the logged registers, `updates` and `member_state` to redb.
     fn write_checkpoint(
         &self,
@@ -462,7 +470,7 @@ impl Database {
     ) -> Result<(), Failure> {
         let mut changes = self.memory.lock().logged.clone();
         changes.extend(updates);
-        let transaction = self.redb.begin_write()?;
+        let transaction = self.begin_write()?;
         transaction.open_table(MEMBER_TABLE)?.insert((), &member_state.to_bytes()[..])?;
         let mut registers = transaction.open_table(REGISTER_TABLE)?;
         let mut index = transaction.open_table(INDEX_TABLE)?;

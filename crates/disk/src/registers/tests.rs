@@ -217,10 +217,8 @@ async fn copy_below_a_promise_has_no_vote_in_reads_or_in_the_index() {
 async fn file_corrupted_while_closed_opens_intact_or_blank() {
     let (directory, registers) = create_voting_registers(40, 1000).await;
     registers.close().await;
-    // redb answers a corrupt last commit with the one before, so the last must not be the accepts.
-    for _ in 0..2 {
-        open_registers(&directory).await.close().await;
-    }
+    // The opening commits the log, so that the last commit has the accepts.
+    open_registers(&directory).await.close().await;
     fs::remove_file(directory.path().join(LOG_PATH)).unwrap();
     let path = directory.path().join(DATABASE_PATH);
     let original = fs::read(&path).unwrap();
