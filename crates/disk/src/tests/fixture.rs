@@ -253,6 +253,10 @@ impl Disk {
 impl Fixture {
     /// Creates a disk that serves.
     pub async fn new() -> Self {
+        Self::with_budget(&NodeBudget::new(1, 4 << 30)).await
+    }
+
+    pub async fn with_budget(budget: &NodeBudget) -> Self {
         let root = TempDir::new().unwrap();
         let volume = Volume::from_directory(root.path());
         let interceptor = Arc::new(Interceptor {
@@ -267,8 +271,11 @@ impl Fixture {
             is_read_only: Arc::default(),
             resize_blocker: Arc::default(),
         });
-        let io =
-            DiskIo::new(Volume::new(interceptor.clone(), volume.executor).with_fault_injection());
+        let io = DiskIo::new(
+            Volume::new(interceptor.clone(), volume.executor)
+                .with_budget(budget)
+                .with_fault_injection(),
+        );
         let disk = open_disk(&io).await;
         disk.format_blank_disk().await.unwrap();
         let mut fixture = Self { root, interceptor, io, disk };

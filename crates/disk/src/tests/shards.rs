@@ -2,7 +2,7 @@ use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 
 use barrow_buffer::AlignedBuffer;
-use futures::future::try_join_all;
+use futures::future::{select_all, try_join_all};
 
 use super::fixture::*;
 use crate::*;
@@ -186,5 +186,53 @@ async fn damaged_shard_stops_counting_until_it_is_rewritten() {
         assert_eq!(fixture.disk.get_part_inventory(UPLOAD, 1).await.unwrap().committed, []);
         let first_block = fixture.disk.read_shard(UPLOAD, &part, 0..65_536, IoClass::Client).await;
         assert!(first_block.unwrap().into_bytes().unwrap() == bytes[..65_536]);
+    }
+}
+
+#[tokio::test]
+async fn idle_writer_frees_its_memory_and_finishes_without_any() {
+    let fixture = Fixture::with_budget(&NodeBudget::new(1, 8 << 20)).await;
+    let (part, shard) = encode_part(1, 1, 15 << 20);
+    let create_writer = |size| {
+        let (class, purpose) = (IoClass::Client, ShardPurpose::NewData);
+        fixture
+            .disk
+            .create_shard(UPLOAD, part.number, part.version, Some(size), class, purpose)
+            .ok()
+    };
+    let fill_memory = || Vec::from_iter(std::iter::from_fn(|| create_writer(64 << 10)));
+    let empty_count = fill_memory().len();
+    let mut writer = create_writer(shard.len() as u64).unwrap();
+    writer.append(shard.slice(..1_000_000)).await.unwrap();
+
+    let others = fill_memory();
+    writer.release_memory().await.unwrap();
+    drop(others);
+    let others = fill_memory();
+    assert!(others.len() >= empty_count - 1, "{} of {empty_count} fit", others.len());
+    for chunk in shard[1_000_000..].chunks(100_000) {
+        writer.append(chunk.to_vec().into()).await.unwrap();
+        assert!(writer.get_buffered_bytes() < PAGE_SIZE as u64);
+    }
+    writer.stage(part.clone()).await.unwrap().commit().await.unwrap();
+    assert_eq!(fixture.disk.verify_shard(UPLOAD, &part, IoClass::Scrub).await, Ok(true));
+}
+
+#[tokio::test]
+async fn later_shard_does_not_wait_for_the_whole_of_large_ones() {
+    let fixture = Fixture::new().await;
+    fixture.set_faults(Faults { bandwidth: Some(100 << 20), ..Faults::default() });
+    let (large_part, _) = encode_part(1, 1, 1);
+    let chunk = AlignedBuffer::from_chunks(&[vec![0; 4 << 20]]).freeze();
+    let write_large_shard = async |mut writer: ShardWriter| {
+        for _ in 0..20 {
+            writer.append(chunk.clone()).await.unwrap();
+        }
+    };
+    let writers = (0..10).map(|_| fixture.create_writer(&large_part).unwrap());
+    tokio::select! {
+        biased;
+        _ = select_all(writers.map(write_large_shard).map(Box::pin)) => panic!("a large shard ended first"),
+        result = fixture.commit_part(2, 1, 8 << 20) => drop(result.unwrap()),
     }
 }

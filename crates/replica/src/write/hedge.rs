@@ -67,7 +67,21 @@ impl<'a> HedgedWriter<'a> {
         if let Some(chunks) = &mut self.hedge.chunks {
             chunks.push(chunk.clone());
         }
-        self.writer.append(chunk).await
+        self.writer.append(chunk).await?;
+        self.drop_written_chunks();
+        Ok(())
+    }
+
+    /// See [`ShardWriter::release_memory`].
+    pub(crate) async fn release_memory(&mut self) -> DiskResult<()> {
+        self.writer.release_memory().await?;
+        self.drop_written_chunks();
+        Ok(())
+    }
+
+    /// The chunks share the memory of the writer's buffer, and must not keep it from being freed.
+    fn drop_written_chunks(&mut self) {
+        self.hedge.chunks.take_if(|_| !self.writer.is_fully_buffered());
     }
 
     pub(crate) fn get_buffered_bytes(&self) -> u64 {

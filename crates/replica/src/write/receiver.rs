@@ -1,5 +1,6 @@
 //! The disk's end of a shard stream.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -33,6 +34,8 @@ use crate::state::IncomingShard;
 const FRAME_TIMEOUT: Duration = Duration::from_mins(5);
 /// A stream that is silent for this long ends if its shard can be rebuilt instead.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A stream without a frame for this long waits for a slow client, and releases its memory.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl DiskHandler<CancelShard> for Replica {
     async fn handle_call(self: &Arc<Self>, call: CancelShard) -> DiskResult<()> {
@@ -117,7 +120,7 @@ impl ShardReceiver<'_> {
             };
             let highest_other = find_highest_other(&part_state.inventory, number, version);
             self.report_opening(part_state, delay).await?;
-            (command, payload) = self.receive_command().await?;
+            (command, payload) = self.receive_data(&mut writer).await?;
             // The gateway drops this stream too, but may have sent all of its frames already.
             if !may_commit(version, highest_other) {
                 return Ok(());
@@ -127,7 +130,7 @@ impl ShardReceiver<'_> {
             if !payload.is_empty() {
                 append_chunk(&mut writer, &meter, payload).await?;
             }
-            (command, payload) = self.receive_command().await?;
+            (command, payload) = self.receive_data(&mut writer).await?;
         }
         let (Command::Stage(part) | Command::StageAndCommit(part)) = &command else {
             return Err(describe_unexpected(&command));
@@ -212,6 +215,20 @@ impl ShardReceiver<'_> {
         let is_overtaken = barrow_protocol::versions::is_overtaken(&inventory, part);
         let starts = self.replica.extend_catch_up(WRITE_QUORUM).await?;
         self.send_reply(Ok(Progress::Committed { is_overtaken, starts })).await
+    }
+
+    /// Receives the command that continues the shard of `writer`.
+    async fn receive_data(
+        &mut self,
+        writer: &mut HedgedWriter<'_>,
+    ) -> Result<(Command, Bytes), CallError> {
+        let mut receiving = pin!(self.receive_command());
+        loop {
+            match timeout(IDLE_INTERVAL, &mut receiving).await {
+                Ok(result) => return result,
+                Err(_) => writer.release_memory().await?,
+            }
+        }
     }
 
     async fn receive_command(&mut self) -> Result<(Command, Bytes), CallError> {

@@ -246,3 +246,29 @@ async fn stalled_bodies_do_not_reserve_the_free_space() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn stalled_bodies_leave_the_memory_of_the_disks_to_others() -> Result<()> {
+    // That leaves each disk about 41 MiB, or 21 shards of these parts.
+    let settings =
+        [("memory.budget", "9GiB"), ("admission.permits", "128"), ("admission.queue_limit", "512")];
+    let (cluster, client) = start_small_cluster(&settings).await?;
+    let (upload, body) = (client.create_upload(BUCKET, "master").await?, vec![7; 15 << 20]);
+    let (start, rest) = body.split_at(13 << 20);
+    let mut stalled = Vec::new();
+    for number in 1..=30 {
+        let line = format!("PUT /masters/master?partNumber={number}&uploadId={}", upload.id);
+        let headers = [("content-length", &*body.len().to_string()), ("expect", "100-continue")];
+        let head = sign_head(&cluster, &line, &headers)?;
+        let mut connection = RawConnection::open(&cluster, &head).await?;
+        connection.expect_response(CONTINUE).await?;
+        connection.send_bytes(start).await?;
+        stalled.push(connection);
+    }
+    client.put_object(BUCKET, "object", body.clone()).await?;
+    for mut connection in stalled.drain(..2) {
+        connection.send_bytes(rest).await?;
+        connection.expect_response("200 OK").await?;
+    }
+    Ok(())
+}

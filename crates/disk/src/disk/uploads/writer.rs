@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use barrow_buffer::ALIGNMENT;
 use barrow_erasure::{PartIdentity, ShardVerifier};
 use barrow_types::{Limit, PartInfo, PartNumber, PartVersion, UploadRef};
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use super::directory::Directory;
 use super::extent::ExtentBuffer;
 use super::group_commit::GroupedWrite;
 use crate::budget::{Charge, Demand};
+use crate::disk::write_meter::MAX_COUNTED_BYTES;
 use crate::format::UploadFile;
 use crate::io::{Request, Transfer};
 use crate::{Disk, DiskError, DiskResult, File, FileSystem, IoClass, OpenMode, ShardPurpose};
@@ -95,11 +97,15 @@ pub struct ShardWriter {
     shard: Arc<TemporaryShard>,
     class: IoClass,
     purpose: ShardPurpose,
-    created_at: Instant,
+    /// The position of the writes in the disk's queue. It is renewed after each [`MAX_COUNTED_BYTES`],
+    /// because a new shard is admitted on the promise that no more of this one is ahead of it.
+    queued_at: Instant,
     size_hint: Option<u64>,
     buffer: ExtentBuffer,
     /// The memory that the writer may still add to `buffer` without asking the node's budget.
     reservation: Charge,
+    /// Whether [`Self::release_memory`] has given up the reservation.
+    is_idle: bool,
     verifier: Option<Box<ShardVerifier>>,
     /// Bytes in the file, or `None` after a write has failed or was cancelled.
     written_size: Option<u64>,
@@ -130,10 +136,11 @@ impl Disk {
             shard: self.register_shard(upload, number, version)?,
             class,
             purpose,
-            created_at: Instant::now(),
+            queued_at: Instant::now(),
             size_hint,
             buffer: ExtentBuffer::new(memory),
             reservation,
+            is_idle: false,
             verifier: None,
             written_size: Some(0),
         })
@@ -197,7 +204,7 @@ impl ShardWriter {
 
     /// Queues the writes as if the writer had been created at `created_at`. The oldest goes first.
     pub fn with_creation_time(self, created_at: Instant) -> Self {
-        Self { created_at, ..self }
+        Self { queued_at: created_at, ..self }
     }
 
     /// Makes the writer fail at the first block that does not match its checksum. `length` is the
@@ -221,7 +228,15 @@ impl ShardWriter {
         }
         self.buffer.push_chunk(data);
         let reserved_bytes = get_reserved_bytes(self.size_hint);
-        self.reservation.set_amount(reserved_bytes.saturating_sub(self.buffer.get_size()));
+        let missing_bytes = reserved_bytes.saturating_sub(self.buffer.get_size());
+        if self.is_idle
+            && !self.reservation.get_account().can_charge(missing_bytes, Demand::Required)
+        {
+            // Failing would cost the part a holder, so the writer continues with one chunk at a time.
+            return self.write_buffer().await;
+        }
+        self.is_idle = false;
+        self.reservation.set_amount(missing_bytes);
         let uploads = &self.shard.disk.0.uploads;
         let memory = self.reservation.get_account();
         let has_memory =
@@ -239,13 +254,35 @@ impl ShardWriter {
             uploads.group_commit.wait_for_memory(has_memory).await;
         }
         if !needs_large_extents || !has_memory() || self.has_full_extent(MAX_EXTENT_SIZE) {
-            let write = self.write_pages(Transfer::Write, |shard, write| {
-                write().map(|file| *shard.file.lock() = Some(file))
-            });
-            write.await?;
+            self.write_buffer().await?;
             self.reservation.set_amount(reserved_bytes);
         }
         Ok(())
+    }
+
+    /// Gives up the reservation until the next append, and also the buffer if the disk is short of memory.
+    /// Call it while the client is the limit: gateways have permits for more slow bodies than fit.
+    pub async fn release_memory(&mut self) -> DiskResult<()> {
+        self.is_idle = true;
+        self.reservation.set_amount(0);
+        let memory = self.reservation.get_account();
+        let has_memory = memory.can_charge(Self::MAX_SINGLE_WRITE_SIZE, Demand::Optional);
+        if has_memory { Ok(()) } else { self.write_buffer().await }
+    }
+
+    async fn write_buffer(&mut self) -> DiskResult<()> {
+        if self.buffer.get_size() < ALIGNMENT as u64 {
+            return Ok(());
+        }
+        let write = self.write_pages(Transfer::Write, |shard, write| {
+            write().map(|file| *shard.file.lock() = Some(file))
+        });
+        write.await
+    }
+
+    /// Returns whether every appended byte is still in memory.
+    pub fn is_fully_buffered(&self) -> bool {
+        self.written_size == Some(0)
     }
 
     /// Returns the appended bytes that are not in the file yet.
@@ -316,12 +353,15 @@ impl ShardWriter {
         let (shard, pages) = (self.shard.clone(), self.buffer.take_pages());
         let (size, purpose) = (pages.get_size(), self.purpose);
         let request =
-            Request { class: self.class, transfer: create_transfer(size), since: self.created_at };
+            Request { class: self.class, transfer: create_transfer(size), since: self.queued_at };
         let job = move |_: &Disk, file_system: &dyn FileSystem| {
             job(&shard, Box::new(|| shard.write_pages(file_system, pages, offset, purpose)))
         };
         let output = self.shard.disk.run_request(request, job).await?;
         self.written_size = Some(offset + size);
+        if (offset + size) / MAX_COUNTED_BYTES > offset / MAX_COUNTED_BYTES {
+            self.queued_at = Instant::now();
+        }
         Ok(output)
     }
 }

@@ -17,8 +17,8 @@ use crate::report::{INITIAL_BYTES_PER_SECOND, WriteEstimate};
 
 /// A faster disk counts as this fast, so that a limit on the delay also limits the memory.
 const MAX_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
-/// More than a writer keeps in memory. The earlier bytes of a larger shard are on the device.
-const MAX_COUNTED_BYTES: u64 = 16 << 20;
+/// More than a writer keeps in memory. Of a larger shard, only this much is written before a later one.
+pub(crate) const MAX_COUNTED_BYTES: u64 = 16 << 20;
 /// A shard whose bytes are still arriving counts for this long. Later its client is the limit.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(1);
 /// A disk that commits nothing for longer than this may be slower than measured.
@@ -169,6 +169,10 @@ impl WriteMeter {
         shard.buffered_bytes = shard.buffered_bytes + size - written_bytes;
         shard.remaining_bytes = shard.remaining_bytes.saturating_sub(written_bytes);
         if written_bytes > 0 {
+            // Later shards are meant to overtake the rest of a large one, which is no straggler for that.
+            if shard.remaining_bytes >= MAX_COUNTED_BYTES {
+                shard.overtaking_bytes = 0;
+            }
             self.record_sample(written_bytes, now);
         }
     }
