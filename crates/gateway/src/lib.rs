@@ -59,4 +59,4 @@ pub use request_watch::RequestWatch;
 pub use requests::{CompleteRequest, ListedPart, PutRequest, SourceVersion, UploadParts};
 pub use revocations::RevocationError;
 pub use state::Gateway;
-pub use uploads::OpenUpload;
+pub use uploads::{OpenUpload, UploadCreator};

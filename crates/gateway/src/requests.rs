@@ -1,5 +1,6 @@
 //! Arguments and results of the object operations.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use barrow_admission::TransferablePermit;
@@ -31,6 +32,8 @@ pub struct PutRequest {
     pub is_copy: bool,
     /// Present if the body is a copy of a version of `key` itself.
     pub source: Option<SourceVersion>,
+    /// Is set if the answer may be that of another attempt, which can have copied another source.
+    pub is_repeat: Arc<AtomicBool>,
 }
 
 /// The version that a copy reads from its own target key. The copy takes effect at its publication,
@@ -58,6 +61,7 @@ impl PutRequest {
             client_left: CancellationToken::new(),
             is_copy: false,
             source: None,
+            is_repeat: Arc::default(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The life of a multipart upload, except for its completion.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,13 +8,16 @@ use std::time::Duration;
 
 use barrow_admission::{Permit, TransferablePermit};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{CompletionEpoch, KeyRecord, MultipartSettings, Upload, UploadKind};
+use barrow_protocol::records::{
+    CompletionEpoch, IndexedUpload, InvocationId, KeyRecord, MultipartSettings, SignedRequest,
+    Upload, UploadKind,
+};
 use barrow_set_client::{Body, PartRequest, Retry, SetClient, WriteKind};
 use barrow_types::{
-    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, UploadId,
+    ChecksumAlgorithm, ChecksumType, ObjectAttributes, ObjectKey, PartInfo, Timestamp, UploadId,
     mark_rare_branch,
 };
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use crate::located_key::LocatedKey;
@@ -29,11 +33,26 @@ const COMPLETION_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Create stops waiting for a set with space this long before its cancellation, and uses headroom.
 const HEADROOM_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const UPLOAD_READ_CONCURRENCY: usize = 32;
 
 /// A multipart upload that was open when a request looked it up.
 pub struct OpenUpload {
     key: LocatedKey,
     settings: MultipartSettings,
+}
+
+/// Who asks for a multipart upload.
+#[derive(Clone, Copy)]
+pub struct UploadCreator<'a> {
+    pub key_id: &'a str,
+    /// Must be unique to one call, whose attempts then share an upload while that is open.
+    pub invocation_id: Option<InvocationId>,
+}
+
+impl<'a> From<&'a str> for UploadCreator<'a> {
+    fn from(key_id: &'a str) -> Self {
+        Self { key_id, invocation_id: None }
+    }
 }
 
 /// One running UploadPart.
@@ -96,10 +115,11 @@ impl Gateway {
         key: &ObjectKey,
         attributes: ObjectAttributes,
         checksum: Option<(ChecksumType, ChecksumAlgorithm)>,
-        creator: &str,
+        creator: impl Into<UploadCreator<'_>>,
         deadlines: OutageDeadlines,
         permit: Option<&TransferablePermit>,
     ) -> Result<UploadId, StoreError> {
+        let UploadCreator { key_id: creator, invocation_id } = creator.into();
         let read_settings = || async {
             let bucket_generation = self.get_bucket(&key.bucket).await?.generation;
             let time = self.locate_home(key).set.read_time_bounds().await?;
@@ -112,12 +132,24 @@ impl Gateway {
         let (settings, initiated) = self
             .retry_during_outage("reading the bucket", deadlines, permit, read_settings)
             .await?;
-        let nonce = UploadId::build_nonce(settings.created, self.environment.generate_u64());
+        let call_bits = invocation_id.map_or_else(|| self.environment.generate_u64(), u64::from);
+        let nonce = UploadId::build_nonce(settings.created, call_bits);
+        // An earlier attempt of the call has the same nonce, except for its time.
+        let is_own_upload = |upload: &&Upload| {
+            let is_same_call = |other: &MultipartSettings| {
+                upload.id.nonce == UploadId::build_nonce(other.created, call_bits)
+                    && (other.bucket_generation, other.checksum, &other.creator)
+                        == (settings.bucket_generation, settings.checksum, &settings.creator)
+                    && other.attributes.headers == settings.attributes.headers
+            };
+            upload.id.nonce == nonce
+                || invocation_id.is_some() && upload.get_settings().is_some_and(is_same_call)
+        };
         // Whether the running attempt may have sent the upload to a disk.
         let is_proposed = AtomicBool::new(false);
         let add_upload = |record: &mut KeyRecord| {
             is_proposed.store(true, Relaxed);
-            if let Some(upload) = record.find_upload_by_nonce(nonce) {
+            if let Some(upload) = record.get_uploads().iter().find(is_own_upload) {
                 return Ok(upload.id);
             }
             record.create_upload(key, nonce, initiated, UploadKind::Multipart(settings.clone()))
@@ -175,20 +207,57 @@ impl Gateway {
 
     /// Success means that the upload will never be published.
     pub async fn abort_upload(&self, key: &ObjectKey, id: UploadId) -> Result<(), StoreError> {
-        self.abort_upload_of_creator(key, id, None).await
+        self.abort_upload_of_creator(key, id, None, None).await
     }
 
     /// Like [`Self::abort_upload`]. If `required_creator` is present, that access key must have
-    /// created the upload.
+    /// created the upload. It fails if `request` is stale.
     pub async fn abort_upload_of_creator(
         &self,
         key: &ObjectKey,
         id: UploadId,
         required_creator: Option<&str>,
+        request: Option<&SignedRequest>,
     ) -> Result<(), StoreError> {
         let key = &self.locate_upload(key, id).await?;
         check_creator(&self.read_upload(key, id).await?.0, required_creator)?;
-        Ok(key.change_record(|record| record.abort_upload(id)).await??)
+        Ok(key.change_record(|record| record.abort_upload_in_order(id, request)).await??)
+    }
+
+    /// Returns whether the upload is known to have ended unpublished.
+    pub async fn was_upload_aborted(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<bool, StoreError> {
+        Ok(self.locate_upload(key, id).await?.read_durable_record().await?.was_upload_aborted(id))
+    }
+
+    /// Returns the time of the upload's creation or of its latest part, by the signature if it has one.
+    /// It is the end of time while a Complete is running.
+    pub async fn read_last_upload_use(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<Timestamp, StoreError> {
+        let key = &self.locate_upload(key, id).await?;
+        let (settings, None) = self.read_upload(key, id).await? else {
+            return Ok(Timestamp(u64::MAX));
+        };
+        let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await?;
+        let parts = resolved.parts.values().chain(resolved.undecided.values());
+        Ok(parts.map(|part| part.info.modified).fold(settings.created, Ord::max))
+    }
+
+    /// Like [`Self::read_last_upload_use`], for all multipart uploads of `bucket`.
+    pub async fn read_last_bucket_use(&self, bucket: &str) -> Result<Timestamp, StoreError> {
+        let mut uploads = self.list_all_uploads(bucket).await?;
+        uploads.retain(|(_, upload)| upload.bucket_generation.is_some());
+        let read_use = |(key, upload): (ObjectKey, IndexedUpload)| async move {
+            self.read_last_upload_use(&key, upload.summary.id).await
+        };
+        let times = stream::iter(uploads).map(read_use).buffer_unordered(UPLOAD_READ_CONCURRENCY);
+        times.try_fold(Timestamp(0), |latest, time| ready(Ok(latest.max(time)))).await
     }
 
     /// Returns once `epoch` has ended, and ends it if that takes too long.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use barrow_protocol::StoreError;
 use barrow_protocol::records::{RequestTimes, SignedRequest};
 use barrow_types::Timestamp;
 
@@ -15,10 +16,7 @@ impl Request {
     /// Starts to observe whether the client is waiting, if `operation` can be stale.
     pub fn start_watching(&self, operation: Operation, connection: &ConnectionState) {
         use Operation::*;
-        let is_unordered = matches!(
-            operation,
-            CreateMultipartUpload | UploadPart | UploadPartCopy | AbortMultipartUpload
-        );
+        let is_unordered = matches!(operation, CreateMultipartUpload | UploadPart | UploadPartCopy);
         if self.head.method.is_safe() || is_unordered {
             return;
         }
@@ -28,6 +26,31 @@ impl Request {
         if matches!(operation, CompleteMultipartUpload) {
             connection.completion_watch.send_replace(Arc::downgrade(&self.watch));
         }
+    }
+
+    /// Runs `destroy`, which ends uploads unless its request is stale. A part changes no record, so
+    /// `read_last_use` finds out when a client has last used those uploads.
+    pub async fn destroy_uploads<R, D>(
+        &self,
+        read_last_use: impl FnOnce() -> R,
+        destroy: impl Fn(SignedRequest) -> D,
+    ) -> Result<(), StoreError>
+    where
+        R: Future<Output = Result<Timestamp, StoreError>>,
+        D: Future<Output = Result<(), StoreError>>,
+    {
+        // With this, the request succeeds only if its client is evidently waiting.
+        const UNKNOWN_USE: Timestamp = Timestamp(u64::MAX);
+        let signed = self.to_signed_request();
+        if !signed.can_be_stale() {
+            match Box::pin(destroy(signed.clone().with_last_upload_use(UNKNOWN_USE))).await {
+                // The request has been held up since.
+                Err(StoreError::StaleRequest) => {}
+                result => return result,
+            }
+        }
+        let last_use = Box::pin(read_last_use()).await.unwrap_or(UNKNOWN_USE);
+        Box::pin(destroy(signed.with_last_upload_use(last_use))).await
     }
 
     /// A presigned URL does not tell when it was sent, so it counts as signed at its arrival.

@@ -163,6 +163,9 @@ impl PutRequest {
         };
         let may_be_other_call =
             record.is_ambiguous(invocation) && !record.get_object().is_some_and(is_stored);
+        if record.find_answer(invocation).is_some() {
+            self.is_repeat.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
         let answer = record.apply_once(invocation, |record| {
             let published = publish(record)?;
             if may_be_other_call {

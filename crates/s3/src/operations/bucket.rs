@@ -2,7 +2,7 @@
 
 use barrow_config::Right;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::BucketSettings;
+use barrow_protocol::records::{BucketSettings, BucketSignature};
 use http::StatusCode;
 use http::header::LOCATION;
 
@@ -126,8 +126,13 @@ pub async fn head_bucket(request: &Request) -> Result<Response> {
 }
 
 pub async fn delete_bucket(request: &Request) -> Result<Response> {
-    let call = compute_bucket_call(request, &[]);
-    request.get_gateway().delete_bucket(&request.target.bucket, call).await?;
+    let (gateway, bucket) = (request.get_gateway(), &request.target.bucket);
+    let delete = |signed| {
+        let mut call = compute_bucket_call(request, &[]);
+        call.signature = call.signature.map(|it| BucketSignature { request: signed, ..it });
+        gateway.delete_bucket(bucket, call)
+    };
+    request.destroy_uploads(|| gateway.read_last_bucket_use(bucket), delete).await?;
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 

@@ -170,7 +170,10 @@ async fn copy_source(
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
     let mut body = create_copy_body(request, &source, 0..source.info.size, algorithm, signals)?;
     match store_object(request, attributes, &guard, own_version, &mut body).await {
-        Ok(object) => Ok(Some((object, source.version))),
+        // An earlier attempt may have found another current version.
+        Ok((object, is_repeat)) => {
+            Ok(Some((object, source.version.filter(|_| !is_repeat || source_id.is_some()))))
+        }
         Err(WriteError::Failed(StoreError::Contended)) if own_version.is_some() => Ok(None),
         Err(error) => Err(guard.explain_error(body.explain_error(error))),
     }
@@ -221,7 +224,7 @@ async fn find_source(
     id: Option<VersionId>,
 ) -> Result<Arc<OpenObject>> {
     let source = look_up_source(request, key, id).await?;
-    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source)? {
+    match evaluate_read_conditions(&request.head.headers, "x-amz-copy-source-", &source, false)? {
         ReadDecision::Proceed => Ok(Arc::new(source)),
         ReadDecision::NotModified => {
             Err(ErrorCode::PreconditionFailed.with_message("The source has not been modified."))

@@ -16,7 +16,7 @@ use super::object_lock::parse_bypass;
 use super::put::authorize_conditions;
 use crate::audit::Effect;
 use crate::error::{ErrorCode, Result, S3Error};
-use crate::operations::keep_alive::{KEEP_ALIVE_DELAY, respond_with_keep_alive};
+use crate::operations::keep_alive::respond_with_keep_alive;
 use crate::payload::Payload;
 use crate::protocol::conditions::{parse_etag_pattern, parse_write_conditions};
 use crate::protocol::document::{Element, parse_document};
@@ -113,7 +113,7 @@ pub async fn delete_objects(request: Request, payload: Payload) -> Result<Respon
             .map(|versions| delete_listed_versions(request, signed, versions, key_check.clone()));
         let mut outcomes = deletions.buffer_unordered(CONCURRENT_DELETIONS).concat().await;
         outcomes.sort_by_key(|(index, _)| *index);
-        if !reads_result || request.arrival.elapsed() < KEEP_ALIVE_DELAY {
+        if !reads_result || request.arrival.elapsed() < request.profile.early_status_delay {
             check_server_errors(outcomes.iter().map(|(_, (result, _))| result), reads_result)?;
         }
         let mut xml = XmlWriter::new("DeleteResult");
@@ -169,7 +169,7 @@ async fn check_signing_order(
     // Each deletion repeats the check. After an early 200, only single keys can fail.
     let stale_error = results.into_iter().filter_map(Result::err).find(|error| error.is_stale);
     stale_error
-        .filter(|_| request.arrival.elapsed() < KEEP_ALIVE_DELAY)
+        .filter(|_| request.arrival.elapsed() < request.profile.early_status_delay)
         .map_or(Ok(signed.clone()), Err)
 }
 

@@ -67,7 +67,10 @@ pub async fn get_object(request: &Request) -> Result<Response> {
         request.profile,
         response.headers_mut(),
     )?;
-    if evaluate_read_conditions(&request.head.headers, "", &opened)? == ReadDecision::NotModified {
+    let selects_part = request.query.contains("partNumber");
+    if evaluate_read_conditions(&request.head.headers, "", &opened, selects_part)?
+        == ReadDecision::NotModified
+    {
         *response.status_mut() = StatusCode::NOT_MODIFIED;
         return Ok(response);
     }
@@ -189,7 +192,9 @@ pub async fn get_object_attributes(request: &Request) -> Result<Response> {
     let page = PartPage::parse(|name| request.get_header(&format!("x-amz-{name}")))?;
     let opened = request.open_target().await?;
     let object = &opened.info;
-    if evaluate_read_conditions(&request.head.headers, "", &opened)? == ReadDecision::NotModified {
+    if evaluate_read_conditions(&request.head.headers, "", &opened, false)?
+        == ReadDecision::NotModified
+    {
         return Ok(respond_with_status(StatusCode::NOT_MODIFIED));
     }
     let names = request.get_header(NAMES_HEADER)?.unwrap_or_default().to_ascii_lowercase();

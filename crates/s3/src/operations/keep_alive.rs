@@ -7,7 +7,6 @@
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use barrow_set_client::inherit_deadline;
 use barrow_types::VersionId;
@@ -30,9 +29,6 @@ use crate::response::{
     KEEP_ALIVE_INTERVAL, Response, ResponseExt, create_streaming_body, create_xml_response,
     respond_with_xml,
 };
-
-/// The CRT client abandons a request after 31 s without a response.
-pub(crate) const KEEP_ALIVE_DELAY: Duration = Duration::from_secs(25);
 
 /// The result of an operation. Its version ids are lost if the status has been sent already.
 pub(crate) struct Document {
@@ -86,7 +82,7 @@ fn wait_for_early_status(
     // HTTP/1.0 has no chunked encoding, so a response that a crash truncates would look complete.
     let detects_late_errors =
         request.head.version > Version::HTTP_10 && request.profile.detects_late_errors;
-    let delay = sleep_until(request.arrival + KEEP_ALIVE_DELAY);
+    let delay = sleep_until(request.arrival + request.profile.early_status_delay);
     async move {
         match copy_started {
             _ if !detects_late_errors => pending().await,
@@ -158,10 +154,13 @@ where
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use http_body_util::BodyExt;
     use metrics_exporter_prometheus::PrometheusBuilder;
 
     use super::*;
+    use crate::protocol::client::EARLY_STATUS_DELAY;
     use crate::request_count::count_request;
 
     /// Returns the response body of an operation that ends `delay_ms` after its request arrived.
@@ -169,7 +168,7 @@ mod tests {
         let outcome = tokio::time::sleep(Duration::from_millis(delay_ms))
             .map(|()| result.map(Into::into))
             .boxed();
-        let early_status = tokio::time::sleep(KEEP_ALIVE_DELAY);
+        let early_status = tokio::time::sleep(EARLY_STATUS_DELAY);
         let response = wait_for_document(outcome, RequestId::generate(), early_status).await?;
         Ok(String::from_utf8(response.collect().await?.to_bytes().into()).unwrap())
     }
@@ -185,8 +184,8 @@ mod tests {
         let recorder = PrometheusBuilder::new().build_recorder();
         let _guard = metrics::set_default_local_recorder(&recorder);
         let error = ErrorCode::ServiceUnavailable.with_message("");
-        let outcome = tokio::time::sleep(2 * KEEP_ALIVE_DELAY).map(|()| Err(error)).boxed();
-        let early_status = tokio::time::sleep(KEEP_ALIVE_DELAY);
+        let outcome = tokio::time::sleep(2 * EARLY_STATUS_DELAY).map(|()| Err(error)).boxed();
+        let early_status = tokio::time::sleep(EARLY_STATUS_DELAY);
         let response =
             wait_for_document(outcome, RequestId::generate(), early_status).await.unwrap();
         assert_eq!(response.status(), 200);

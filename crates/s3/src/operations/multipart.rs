@@ -1,7 +1,9 @@
 //! CreateMultipartUpload, UploadPart, ListParts and AbortMultipartUpload.
 
 use barrow_config::Right;
+use barrow_gateway::UploadCreator;
 use barrow_protocol::StoreError;
+use barrow_protocol::records::IdReuse;
 use barrow_protocol::versions::SigningTime;
 use barrow_set_client::PartRequest;
 use barrow_types::{ChecksumAlgorithm, ChecksumType, PartInfo, PartNumber, Timestamp, UploadId};
@@ -17,7 +19,9 @@ use crate::protocol::attributes::parse_attributes;
 use crate::protocol::checksum::{
     ALGORITHM_HEADER, ChecksumFields, TYPE_HEADER, get_names, get_type_name, parse_upload_checksum,
 };
+use crate::protocol::client::get_attempt_number;
 use crate::protocol::conditions::format_part_etag;
+use crate::protocol::invocation::compute_invocation;
 use crate::protocol::query::{parse_count, parse_page_size};
 use crate::protocol::time::{format_iso_date, parse_date};
 use crate::protocol::xml::XmlWriter;
@@ -44,8 +48,11 @@ pub async fn create_upload(request: &Request) -> Result<Response> {
     }
     request.transfer_permit_if_blocked(0).await?;
     let permit = request.get_pool_permit().map(AsRef::as_ref);
-    let creation =
-        gateway.create_upload(key, attributes, checksum, &request.access_key.id, deadline, permit);
+    // Two processes that draw the same ids must not share an upload.
+    let invocation = compute_invocation(request, None).filter(|it| it.id_reuse == IdReuse::Never);
+    let creator =
+        UploadCreator { key_id: &request.access_key.id, invocation_id: invocation.map(|it| it.id) };
+    let creation = gateway.create_upload(key, attributes, checksum, creator, deadline, permit);
     let upload_id = creation.await.map_err(S3Error::from_failed_wait)?;
     request.audit.lock_fields().upload_id = Some(upload_id.to_string());
 
@@ -117,7 +124,17 @@ pub async fn abort_upload(request: &Request) -> Result<Response> {
     let id = request.get_upload_id()?;
     let creator = find_required_creator(request, &[Right::Overwrite, Right::Delete]);
     request.transfer_permit_if_blocked(0).await?;
-    request.get_gateway().abort_upload_of_creator(&request.target, id, creator).await?;
+    let (gateway, key) = (request.get_gateway(), &request.target);
+    let abort = |signed| async move {
+        gateway.abort_upload_of_creator(key, id, creator, Some(&signed)).await
+    };
+    match request.destroy_uploads(|| gateway.read_last_upload_use(key, id), abort).await {
+        // The response to an earlier attempt may have been lost.
+        Err(StoreError::NoSuchUpload)
+            if get_attempt_number(&request.head.headers) > 1
+                && gateway.was_upload_aborted(key, id).await? => {}
+        result => result?,
+    }
     Ok(respond_with_status(StatusCode::NO_CONTENT))
 }
 

@@ -1,5 +1,9 @@
 //! PutObject, and the conditions that every operation which publishes an object shares.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use barrow_config::Right;
 use barrow_gateway::{PutRequest, SourceVersion, WriteError};
 use barrow_protocol::records::{ETagPattern, PublishedObject, WriteConditions};
@@ -64,7 +68,7 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
     let mut body = payload.prepare_upload(request)?;
     request.check_quota(compute_invocation(request, None)).await?;
     let result = store_object(request, attributes, &guard, None, &mut body).await;
-    let object = result.map_err(|error| guard.explain_error(body.explain_error(error)))?;
+    let (object, _) = result.map_err(|error| guard.explain_error(body.explain_error(error)))?;
 
     let mut response = Response::default();
     response.set_header(ETAG, format_etag(object.etag));
@@ -73,13 +77,15 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
     Ok(response)
 }
 
+/// Also returns whether another attempt of the call may have stored the object.
 pub async fn store_object(
     request: &Request,
     attributes: ObjectAttributes,
     guard: &WriteGuard,
     source: Option<SourceVersion>,
     body: &mut UploadSource<'_>,
-) -> Result<PublishedObject, WriteError> {
+) -> Result<(PublishedObject, bool), WriteError> {
+    let is_repeat = Arc::<AtomicBool>::default();
     let has_condition =
         ["if-match", "if-none-match"].iter().any(|&name| request.head.headers.contains_key(name));
     let put = PutRequest {
@@ -94,9 +100,10 @@ pub async fn store_object(
         client_left: request.client_left.clone(),
         is_copy: request.head.headers.contains_key("x-amz-copy-source"),
         source,
+        is_repeat: is_repeat.clone(),
     };
     let object =
         request.get_gateway().put_object(put, request.create_body_request(body).await).await?;
     request.audit.lock_fields().set_published_object(&object);
-    Ok(object)
+    Ok((object, is_repeat.load(Relaxed)))
 }

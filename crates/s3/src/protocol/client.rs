@@ -16,6 +16,10 @@ use crate::pools::SHORT_QUEUE_TIMEOUT;
 
 /// Below the 6 s after which the SDK for Rust abandons a body that is not being read.
 const RUST_SDK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The CRT client abandons a request after 31 s without a response.
+pub const EARLY_STATUS_DELAY: Duration = Duration::from_secs(25);
+/// Below the 15 s after which the s3fs of fsspec abandons a request without a response.
+const FSSPEC_TIMEOUT: Duration = Duration::from_secs(10);
 /// The CRT client counts an interim response as progress, and restarts its timeout of 30 s.
 const CRT_INTERIM_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -26,6 +30,8 @@ pub struct ClientProfile {
     pub id_reuse: IdReuse,
     /// It finds an `<Error>` in the body of a response with status 200, so it can get an early 200.
     pub detects_late_errors: bool,
+    /// The time after which a long request gets its early 200.
+    pub early_status_delay: Duration,
     /// It reads the errors of single keys in the result of DeleteObjects.
     pub reads_deletion_errors: bool,
     /// The longest time between the `100 Continue` responses that keep a long request alive.
@@ -54,6 +60,7 @@ pub struct ClientProfile {
 const UNKNOWN: ClientProfile = ClientProfile {
     id_reuse: IdReuse::Unknown,
     detects_late_errors: false,
+    early_status_delay: EARLY_STATUS_DELAY,
     reads_deletion_errors: true,
     max_interim_interval: Some(Duration::MAX),
     max_queue_time: Duration::MAX,
@@ -114,7 +121,15 @@ const PROFILES: &[(&[&str], ClientProfile)] = &[
     (&["aws-sdk-js"], UNIQUE_IDS),
     (&["aws-sdk-ruby"], UNIQUE_IDS),
     (&["aws-cli/"], BOTOCORE),
-    // boto3, and aiobotocore, on which the s3fs of fsspec is built.
+    // The s3fs of fsspec is built on it, and adds no name of its own.
+    (
+        &["aiobotocore/"],
+        ClientProfile {
+            early_status_delay: FSSPEC_TIMEOUT,
+            max_queue_time: FSSPEC_TIMEOUT,
+            ..BOTOCORE
+        },
+    ),
     (&["botocore/"], BOTOCORE),
     (&["rclone/"], ClientProfile { needs_raw_metadata: true, ..AWS_SDK }),
     (&["aws-sdk-go-v2"], AWS_SDK),

@@ -63,10 +63,12 @@ pub enum ReadDecision {
 }
 
 /// Evaluates the conditional headers whose names start with `prefix`, in the order of RFC 9110.
+/// A request that selects a part counts as one for a range.
 pub fn evaluate_read_conditions(
     headers: &HeaderMap,
     prefix: &str,
     opened: &OpenObject,
+    selects_part: bool,
 ) -> Result<ReadDecision> {
     let (object, modified) = (&opened.info, truncate_to_second(opened.info.modified));
     let get_header = |name: &str| headers.get_text(&format!("{prefix}{name}"));
@@ -75,7 +77,7 @@ pub fn evaluate_read_conditions(
     let is_violated = match get_header("if-match")? {
         Some(pattern) => !parse_etag_pattern(pattern).matches(&object.etag),
         None => {
-            let has_range = headers.contains_key(format!("{prefix}range"));
+            let has_range = selects_part || headers.contains_key(format!("{prefix}range"));
             get_date("if-unmodified-since")?
                 .is_some_and(|date| !is_unmodified_since(opened, date, has_range))
         }

@@ -36,6 +36,12 @@ impl InvocationId {
     }
 }
 
+impl From<InvocationId> for u64 {
+    fn from(InvocationId(bytes): InvocationId) -> Self {
+        u128::from_le_bytes(bytes) as u64
+    }
+}
+
 /// Whether two calls of a client can have the same id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum IdReuse {

@@ -24,6 +24,16 @@ pub(super) struct LoggedCompletion {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct CompletionLog(VecDeque<(LoggedCompletion, Timestamp)>);
 
+impl super::KeyRecord {
+    /// Returns true if the multipart upload `id` has ended unpublished, and false if it is open, was
+    /// published or is forgotten.
+    pub fn was_upload_aborted(&self, id: UploadId) -> bool {
+        (self.last_forgotten_number + 1..=self.last_upload_number).contains(&id.number)
+            && self.uploads.iter().all(|upload| upload.id.number != id.number)
+            && self.completions.0.iter().all(|(entry, _)| entry.id.number != id.number)
+    }
+}
+
 impl CompletionLog {
     pub fn find_object(&self, id: UploadId, digest: PartListDigest) -> Option<&PublishedObject> {
         let mut entries = self.0.iter().map(|(entry, _)| entry);

@@ -34,6 +34,18 @@ impl KeyRecord {
         change(self).inspect(|_| self.record_change(request))
     }
 
+    /// Aborts the upload `id` unless `request` is stale. That makes no other request stale.
+    pub fn abort_upload_in_order(
+        &mut self,
+        id: UploadId,
+        request: Option<&SignedRequest>,
+    ) -> Result<(), KeyError> {
+        if let Some(request) = request.filter(|_| self.find_upload(id).is_some()) {
+            self.extension.signing_order.check_request(request, &("abort", id))?;
+        }
+        self.abort_upload(id)
+    }
+
     /// Makes requests that were signed before `request` stale, and every logged answer outdated.
     pub(super) fn record_change(&mut self, request: Option<&SignedRequest>) {
         if let Some(request) = request {

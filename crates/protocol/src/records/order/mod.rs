@@ -88,7 +88,7 @@ impl SigningOrder {
         if delivery.client != ClientState::Unknown && self.is_retry(times, change_digest) {
             return Ok(Acceptance::Retry);
         }
-        if times.signed_second >= self.signed_second {
+        if times.signed_second >= self.signed_second.max(request.min_signed_second) {
             return Ok(Acceptance::InOrder);
         }
         self.add_refusal(times.advance_to_refusal(delivery.age), change_digest);

@@ -102,17 +102,24 @@ pub struct SignedRequest {
     pub(super) times: RequestTimes,
     delivery: Arc<dyn DeliverySource>,
     is_known_retry: bool,
+    /// The request is stale if it was signed earlier, as if a change of this second had been applied.
+    pub(super) min_signed_second: u64,
 }
 
 impl SignedRequest {
     pub fn new(times: RequestTimes, delivery: Arc<dyn DeliverySource>) -> Self {
-        Self { times, delivery, is_known_retry: false }
+        Self { times, delivery, is_known_retry: false, min_signed_second: 0 }
     }
 
     /// Marks a request for several keys, of which one has accepted it as a retry. That shows the
     /// other keys as much as an arrival on time does.
     pub fn into_known_retry(self) -> Self {
         Self { is_known_retry: true, ..self }
+    }
+
+    /// Orders a request that destroys uploads after their last use at `time`, which no order records.
+    pub fn with_last_upload_use(self, time: Timestamp) -> Self {
+        Self { min_signed_second: time.0 / 1000, ..self }
     }
 
     /// Returns whether a key could refuse the request at this moment.
