@@ -23,7 +23,7 @@ use crate::{AdmissionStatus, Limits, Refusal, Request, SetGate, SetGrant, Waiter
 /// How long a request that returns a permit for the second time waits before it asks its set again.
 const REQUEUE_BACKOFF: Duration = Duration::from_millis(500);
 
-/// How long a permit and the disks stay reserved for a retry. A refusal tells its client to wait for 1 s.
+/// How long the disks stay reserved for a retry. A refusal tells its client to wait for 1 s.
 const RETRY_RESERVATION_TIME: Duration = Duration::from_secs(2);
 
 /// The permits for request bodies of one node, and their queue. Clones share them.
@@ -98,8 +98,9 @@ impl Admission {
     /// Queues a placeholder for the retry of the refused `request`, whose client cannot wait in the
     /// queue itself. Returns when the client should retry, which is at `deadline` at the latest.
     ///
-    /// The returned future holds the placeholder's grant while the retry is on its way. Without it, one
-    /// grant would pass through all placeholders, and their retries would arrive at once.
+    /// The returned future holds the grant of the set while the retry is on its way. Without it, one grant
+    /// would pass through all placeholders, and their retries would arrive at once. It holds no permit,
+    /// because a small body needs one only for milliseconds, and its placeholder would cause new refusals.
     pub async fn reserve_retry(
         &self,
         request: Request,
@@ -110,7 +111,8 @@ impl Admission {
         let placeholder = Request { timeout, has_waited: true, ..request };
         let gate = Arc::new(move |waiter| wait_for_set(Waiter { is_placeholder: true, ..waiter }));
         let permit = self.acquire_permit(placeholder, gate).await;
-        sleep(RETRY_RESERVATION_TIME).map(|()| drop(permit))
+        let set_guard = permit.ok().and_then(|permit| permit.set_guard.lock().take());
+        sleep(RETRY_RESERVATION_TIME).map(|()| drop(set_guard))
     }
 
     fn review_permits(&self) {

@@ -225,3 +225,19 @@ async fn large_bodies_leave_the_longer_delay_to_the_deadlines_of_smaller_ones() 
     // The first two go as probes.
     assert_eq!(measure_waits(&SetQueue::default(), &waiters, report).await, [0, 21, 1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reservation_for_a_retry_holds_the_grant_of_the_set_but_no_permit() {
+    let admission = Admission::new(Limits { permits: 1, queue_limit: 8, queue_timeout: TIMEOUT });
+    let grant_token = Arc::new(());
+    let weak_token = Arc::downgrade(&grant_token);
+    let gate: SetGate = Arc::new(move |_| {
+        let guard = Box::new(weak_token.upgrade());
+        std::future::ready(SetGrant { delay_limit: TARGET_DELAY, guard }).boxed()
+    });
+    let request = create_request(BodyOrigin::default());
+    let reservation = admission.reserve_retry(request, gate, Instant::now() + TIMEOUT).await;
+    assert_eq!((Arc::strong_count(&grant_token), admission.get_status().permits_in_use), (2, 0));
+    reservation.await;
+    assert_eq!(Arc::strong_count(&grant_token), 1);
+}
