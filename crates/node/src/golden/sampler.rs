@@ -137,7 +137,7 @@ impl<'de> Deserializer<'de> for &Sampler {
     ) -> Result<V::Value, Error> {
         // A move of cluster version 5 keeps its bytes. The cause that version 6 appends has its own digest.
         let variants = match name {
-            "MoveCause" => variants.strip_suffix(&["Abandonment"]).unwrap_or(variants),
+            "MoveCause" => variants.strip_suffix(&["abandonment"]).unwrap_or(variants),
             _ => variants,
         };
         let index = {
