@@ -110,7 +110,7 @@ impl State {
         let (service_time, is_queued) = match operation {
             Operation::Lookup => return Duration::ZERO,
             Operation::Sync { has_changes } => {
-                let sync_time = faults.sync_time.filter(|_| has_changes);
+                let sync_time = faults.sync_time.filter(|time| has_changes && !time.is_zero());
                 (sync_time.unwrap_or_default(), sync_time.is_some())
             }
             Operation::Transfer { size, starts_shard } => {
