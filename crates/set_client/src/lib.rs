@@ -70,4 +70,4 @@ pub use write::body::{Body, BodyError, VerifiedDigests, report_memory_error};
 pub use write::fanout::HintTrigger;
 pub use write::ordering::StoredAttempt;
 pub use write::request::PartRequest;
-pub use write::resolve::ResolvedParts;
+pub use write::resolve::{InventoryWait, ResolvedParts};

@@ -17,7 +17,7 @@ use barrow_disk::DiskResult;
 use barrow_protocol::StoreError;
 use barrow_protocol::records::KeyRecord;
 use barrow_protocol::versions::{MissingMarkers, ResolvedPart};
-use barrow_set_client::ResolvedParts;
+use barrow_set_client::{InventoryWait, ResolvedParts};
 use barrow_types::{MemberSet, READ_QUORUM, UploadRef};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -166,6 +166,11 @@ impl MaintainedReplica {
         result
     }
 
+    fn has_write_load(&self) -> bool {
+        self.activity.has_recent_shard(POLL_INTERVAL)
+            || !self.backfill.tracker.lock().get_write_delay().is_zero()
+    }
+
     /// Returns false if the set cannot tell.
     async fn has_upload_ended(&self, upload: UploadRef) -> bool {
         let record = self.set.read_register::<KeyRecord>(upload.register).await;
@@ -176,7 +181,9 @@ impl MaintainedReplica {
         &self,
         upload: UploadRef,
     ) -> Result<(MemberSet, Vec<ResolvedPart>, MissingMarkers), StoreError> {
-        let mut resolved = self.set.resolve_parts(upload).await?;
+        // Under load a late member gets no rebuilt shard, and would delay the examination of every upload.
+        let wait = if self.has_write_load() { InventoryWait::Healthy } else { InventoryWait::Late };
+        let mut resolved = self.set.resolve_parts_with_wait(upload, wait).await?;
         resolved.remove_abandoned_parts();
         let ResolvedParts { respondents, mut parts, undecided, missing_markers, .. } = resolved;
         // These may have been acknowledged.

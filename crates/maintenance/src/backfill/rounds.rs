@@ -14,7 +14,6 @@ use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::POLL_INTERVAL;
 use crate::maintained::MaintainedReplica;
 
 /// The names of the other workers of backfill start with this one.
@@ -57,9 +56,7 @@ struct BackfillRound<'a> {
 impl<'a> BackfillRound<'a> {
     fn new(replica: &'a MaintainedReplica) -> Self {
         let health = replica.set.get_health();
-        let tracker = replica.backfill.tracker.lock();
-        let is_loaded = replica.activity.has_recent_shard(POLL_INTERVAL)
-            || !tracker.get_write_delay().is_zero();
+        let is_loaded = replica.has_write_load();
         Self {
             replica,
             deadline: Instant::now() + ROUND_DURATION,

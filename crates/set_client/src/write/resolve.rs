@@ -5,7 +5,7 @@ use std::future::ready;
 use std::mem::take;
 use std::time::Duration;
 
-use barrow_disk_types::Inventory;
+use barrow_disk_types::{Inventory, STALL_THRESHOLD};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::{ReadInventory, ReadPartInventory, Record, ShardTarget};
@@ -23,6 +23,7 @@ use tokio::time::{timeout, timeout_at};
 
 use super::streams::{OUTAGE_TIMEOUT, REVIEW_INTERVAL};
 use crate::client::{MemberReplies, SetClient};
+use crate::health::selection::SetLoad;
 use crate::read::inventories::InventoryKind::{self, Durable, Readable};
 use crate::retry::Retry;
 
@@ -32,6 +33,15 @@ const HEALTHY_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 const UNHEALTHY_MEMBER_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long a listing waits for a part that its members are committing.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The members for whose inventories a reader still waits once it has 9.
+#[derive(Clone, Copy, PartialEq)]
+pub enum InventoryWait {
+    Healthy,
+    /// Also those whose node answers late, which would otherwise never be seen to lack a shard.
+    Late,
+    All,
+}
 
 pub struct ResolvedParts {
     /// The members whose inventory was read.
@@ -105,14 +115,23 @@ impl SetClient {
     /// Takes the members' inventories of `upload`, and decides the winning attempt of each part. It
     /// omits the parts that provably were never acknowledged and cannot be read.
     pub async fn resolve_parts(&self, upload: UploadRef) -> Result<ResolvedParts, StoreError> {
+        self.resolve_parts_with_wait(upload, InventoryWait::Healthy).await
+    }
+
+    /// Like [`Self::resolve_parts`], for a caller that may `wait` for more members.
+    pub async fn resolve_parts_with_wait(
+        &self,
+        upload: UploadRef,
+        wait: InventoryWait,
+    ) -> Result<ResolvedParts, StoreError> {
         let (mut respondents, mut resolution) =
-            self.resolve_inventories(upload, Durable, None).await?;
+            self.resolve_inventories(upload, Durable, wait, None).await?;
         if !resolution.undecided.is_empty() {
             // A part is also undecided for a moment while its members commit. One that the first
             // inventories showed to be absent is newer than this call, and can stay absent.
             let first = resolution;
             (respondents, resolution) =
-                self.resolve_inventories(upload, Durable, Some(&first)).await?;
+                self.resolve_inventories(upload, Durable, InventoryWait::All, Some(&first)).await?;
             resolution.undecided.retain(|&number, _| first.find_attempt(number).is_some());
         }
         let Resolution {
@@ -138,7 +157,7 @@ impl SetClient {
         upload: UploadRef,
     ) -> Result<Vec<PartInfo>, StoreError> {
         let (mut respondents, mut resolution) =
-            self.resolve_inventories(upload, Readable, None).await?;
+            self.resolve_inventories(upload, Readable, InventoryWait::Healthy, None).await?;
         let mut numbers =
             Vec::from_iter(resolution.winners.keys().chain(resolution.undecided.keys()).copied());
         let mut retry = Retry::new(&self.environment, "listing the parts", COMMIT_TIMEOUT);
@@ -176,8 +195,9 @@ impl SetClient {
                 (false, true) => retry.wait_for_next_attempt(cause).await?,
                 (false, false) => return Err(cause),
             }
-            (respondents, resolution) =
-                self.resolve_inventories(upload, Readable, Some(&resolution)).await?;
+            (respondents, resolution) = self
+                .resolve_inventories(upload, Readable, InventoryWait::All, Some(&resolution))
+                .await?;
         }
         let mut parts = Vec::from_iter(parts.into_values());
         let undecodable = self.find_undecodable_parts(upload, &parts).await?;
@@ -185,18 +205,19 @@ impl SetClient {
         Ok(parts)
     }
 
-    /// With the `previous` result of the same request, it also waits for late members.
+    /// `previous` is the last result of the same request.
     async fn resolve_inventories(
         &self,
         upload: UploadRef,
         kind: InventoryKind,
+        wait: InventoryWait,
         previous: Option<&Resolution>,
     ) -> Result<(Holders, Resolution), StoreError> {
-        let mut inventories = self.read_inventories(upload, kind, previous.is_none()).await?;
+        let mut inventories = self.read_inventories(upload, kind, wait).await?;
         let mut resolution = resolve_versions(&inventories.list_replies());
         if resolution.lacks_holders() && !self.select_moved_members().is_empty() {
             let files = Box::pin(self.list_former_files(upload)).await;
-            inventories = self.read_inventories(upload, kind, previous.is_none()).await?;
+            inventories = self.read_inventories(upload, kind, wait).await?;
             let silent = files.select_silent(self);
             let find_shards = |part: &PartInfo| files.find_shards(part, silent);
             resolution = resolve_with_former_shards(&inventories.list_replies(), find_shards);
@@ -256,20 +277,23 @@ impl SetClient {
         &self,
         upload: UploadRef,
         kind: InventoryKind,
-        skips_late_members: bool,
+        wait: InventoryWait,
     ) -> Result<Inventories, StoreError> {
         let mut replies = self.request_inventories(&ReadInventory(upload), upload, kind);
         let (mut inventories, mut outstanding) = (Inventories::default(), MemberSet::ALL);
         loop {
-            let health = self.get_health();
-            let wait = if !skips_late_members || inventories.replies.len() < WRITE_QUORUM {
+            let SetLoad { health, late, .. } = self.get_load();
+            let working = outstanding - health.failed - (health.slow - late);
+            let limit = if wait == InventoryWait::All || inventories.replies.len() < WRITE_QUORUM {
                 ReadInventory::TIMEOUT
+            } else if wait == InventoryWait::Late && !working.is_empty() {
+                STALL_THRESHOLD
             } else if (outstanding - health.slow - health.failed).is_empty() {
                 UNHEALTHY_MEMBER_TIMEOUT
             } else {
                 HEALTHY_MEMBER_TIMEOUT
             };
-            let Ok(Some((member, _, result))) = timeout(wait, replies.next()).await else { break };
+            let Ok(Some((member, _, result))) = timeout(limit, replies.next()).await else { break };
             outstanding.remove(member);
             if let Ok(reply) = result {
                 inventories.respondents.0[member] = Some(reply.report.incarnation);

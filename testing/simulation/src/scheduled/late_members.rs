@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use barrow_disk::UploadFile;
 use barrow_gateway::PutRequest;
 use barrow_protocol::envelope::DiskCall;
 use barrow_protocol::messages::StoreManifest;
+use barrow_types::UploadRef;
 use tokio::time::{sleep, timeout};
 
 use super::status::{SECOND, Upload};
-use super::{ONE_SET, delay_method, run_test};
+use super::{ONE_SET, delay_method, drop_hints, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::workload::Workload;
 use crate::world::{Disruption, Disruptions, World};
@@ -63,6 +65,31 @@ fn complete_rebuilds_its_ninth_holder_on_a_late_member() -> Result<()> {
                 upload.complete(part).await
             })
             .await
+        })
+        .with_context(|| format!("delay={delay:?}"))
+    })
+}
+
+#[test]
+fn backfill_gives_a_late_member_its_shard_while_no_client_writes() -> Result<()> {
+    REPLY_DELAYS.into_iter().try_for_each(|delay| {
+        run_test(1, ONE_SET, async |workload| {
+            let (world, upload) = (workload.world, Upload::create(workload).await?);
+            drop_hints(world);
+            world.kill_node(world.nodes[11]);
+            upload.send_part(1, Payload::from_bytes(vec![1; 100])).await?;
+            let key = &workload.keys[0].name;
+            let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+            let part = gateway.list_parts(key, upload.1).await?.parts.remove(0);
+            let path = UploadFile::Shard(part).get_path(UploadRef::new(key, upload.1));
+            delay_replies_from(world, 11, delay);
+            world.start_node(world.nodes[11]);
+            sleep(90 * SECOND).await;
+            ensure!(
+                world.sets[0].find_copies(&path).len() == 12,
+                "the late member lacks its shard"
+            );
+            Ok(())
         })
         .with_context(|| format!("delay={delay:?}"))
     })
