@@ -15,7 +15,7 @@ pub(crate) mod selection;
 use std::time::Duration;
 
 use barrow_disk_types::WriteEstimate;
-use barrow_types::{MemberIndex, MemberSet, SET_SIZE};
+use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE};
 
 /// A set slows down for a disk with this share of the median rate, and leaves a slower one behind.
 pub const MIN_RATE_RATIO: f64 = 0.87;
@@ -34,6 +34,10 @@ pub struct SetHealth {
 impl SetHealth {
     pub(crate) fn is_healthy(self, member: MemberIndex) -> bool {
         !(self.slow | self.failed).contains(member)
+    }
+
+    pub(crate) fn has_read_quorum(self) -> bool {
+        (!self.failed).len() >= READ_QUORUM
     }
 
     /// Returns the health in which every member outside `members` is healthy.

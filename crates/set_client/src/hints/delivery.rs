@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AwaitHints, HINT_OFFER_INTERVAL, WriteHint};
-use barrow_protocol::records::FileRetention;
+use barrow_protocol::records::{FileRetention, KeyRecord, VersionRecord};
 use barrow_types::{MemberIndex, MemberSet, PartInfo, UploadRef, mark_rare_branch};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -89,8 +89,8 @@ impl SetClient {
         loop {
             let health = self.get_health();
             let max_age = if self.is_retired() { Duration::ZERO } else { MAX_HINT_AGE };
-            // A delivery reads the upload's register, which needs a write quorum.
-            let is_reachable = !health.failed.contains(member) && self.check_known_quorum().is_ok();
+            // A delivery reads the upload's register, which needs a read quorum.
+            let is_reachable = !health.failed.contains(member) && health.has_read_quorum();
             store.review_queue(recipient, is_reachable && health.is_healthy(member), max_age);
             let (mut is_withdrawn, mut interval) = (true, HINT_OFFER_INTERVAL);
             if is_reachable {
@@ -123,7 +123,7 @@ impl SetClient {
 
     /// Sends those of `hints`, which belong to one upload, that are still needed.
     async fn deliver_batch(self, hints: Vec<Hint>, member: MemberIndex) {
-        let retention = self.read_retention(hints[0].upload).await;
+        let retention = self.read_hint_retention(hints[0].upload).await;
         let (set, retention) = (&self, &retention);
         let deliver_hint = |hint: Hint| async move {
             let outcome = match retention {
@@ -133,6 +133,17 @@ impl SetClient {
             set.resources.hints.finish_delivery(set.get_recipient(member), &hint, outcome);
         };
         join_all(hints.into_iter().map(deliver_hint)).await;
+    }
+
+    /// Unlike [`Self::read_retention`], it needs only 8 members, because it permits no deletion of a file.
+    /// A set that has lost its write quorum may need a hint as the eighth shard of a part.
+    async fn read_hint_retention(&self, upload: UploadRef) -> Result<FileRetention, StoreError> {
+        let record: KeyRecord = self.read_register(upload.register).await?;
+        if let Some(retention) = record.find_retention(upload.id) {
+            return Ok(retention);
+        }
+        let version: VersionRecord = self.read_register(upload.get_version_register()).await?;
+        Ok(version.get_retention())
     }
 
     async fn deliver_hint(

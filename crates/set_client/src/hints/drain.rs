@@ -29,8 +29,8 @@ impl Cluster {
     pub async fn predict_hint_delivery(&self) -> Option<Duration> {
         let predict_for_member = |(recipient, byte_count): (Recipient, u64)| async move {
             let set = self.find_set(recipient.set)?;
-            // A delivery reads the upload's register, which needs a write quorum.
-            set.check_known_quorum().ok()?;
+            // A delivery reads the upload's register, which needs a read quorum.
+            set.get_health().has_read_quorum().then_some(())?;
             let reply = timeout(REPORT_TIMEOUT, set.call_member(recipient.member, &Ping)).await;
             let report = reply.ok()?.ok()?.report;
             let is_serving = report.state == DiskState::Serving && !report.load.is_stalled();

@@ -9,13 +9,15 @@ use anyhow::{Context, Result, ensure};
 use barrow_disk::UploadFile;
 use barrow_gateway::{ListedPart, PutRequest};
 use barrow_protocol::envelope::{DiskCall, StreamCall};
-use barrow_protocol::messages::{CancelShard, ClaimShard, StoreManifest, WriteHint, WriteShard};
+use barrow_protocol::messages::{
+    CancelShard, ClaimShard, OfferHints, StoreManifest, WriteHint, WriteShard,
+};
 use barrow_types::UploadRef;
 use tokio::time::{Instant, sleep};
 
 use super::holder_counts::sample_status;
 use super::status::{SECOND, Upload, can_stop_node};
-use super::{ONE_SET, delay_calls, delay_method, run_test};
+use super::{ONE_SET, delay_calls, delay_method, drop_calls, run_test};
 use crate::client::{Payload, send_request_to};
 use crate::wait::wait_until;
 use crate::workload::Workload;
@@ -134,6 +136,29 @@ fn can_stop_waits_for_a_hint_that_permits_the_stop() -> Result<()> {
         let path = UploadFile::Shard(part).get_path(UploadRef::new(key, upload.1));
         start_delayed_delivery(workload, 29 * SECOND / 10).await?;
         ensure!(can_stop_node(world, 11, 11).await?, "the check has not waited for the hint");
+        ensure!(world.sets[0].find_copies(&path).len() == 12, "the hint has not arrived");
+        Ok(())
+    })
+}
+
+#[test]
+fn hint_becomes_the_eighth_shard_of_a_set_without_a_write_quorum() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let (upload, _) = store_part_without_member(workload, 100).await?;
+        let gateway = world.get_endpoint(world.nodes[0]).node.gateway.clone();
+        let part = gateway.list_parts(key, upload.1).await?.parts.remove(0);
+        let path = UploadFile::Shard(part).get_path(UploadRef::new(key, upload.1));
+        let rule = drop_calls(world, |_, call| {
+            [OfferHints::METHOD, ClaimShard::METHOD].contains(&call.method)
+        });
+        world.start_node(world.sets[0].get_node(find_absent_member(workload)));
+        sleep(20 * SECOND).await;
+        world.nodes[8..].iter().for_each(|&node| world.kill_node(node));
+        sleep(10 * SECOND).await;
+        ensure!(world.sets[0].find_copies(&path).len() == 11, "the shard has arrived too early");
+        world.network.rules.remove_rule(rule);
+        sleep(20 * SECOND).await;
         ensure!(world.sets[0].find_copies(&path).len() == 12, "the hint has not arrived");
         Ok(())
     })
