@@ -96,7 +96,7 @@ enum Scenario {
     Recovery,
     /// Ten faults of 15 s in turn on a saturated set, which must recover from each. It takes 20 minutes
     ShortFaults,
-    /// The same with 48 gateways and 4 sets
+    /// The same with 48 gateways and 4 sets, except for the partition
     #[value(name = "short-faults-48")]
     ShortFaults48,
     /// 12 times more parts arrive than there are permits

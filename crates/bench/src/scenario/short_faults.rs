@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use barrow_testkit::Network;
 use barrow_types::SET_SIZE;
 use futures::future::try_join_all;
@@ -57,7 +57,8 @@ struct Measurement {
 
 struct Experiment {
     harness: Harness,
-    network: Network,
+    /// Only with one set. The relays of 48 nodes would need over 20,000 descriptors in this process.
+    network: Option<Network>,
     load: Load,
     set_count: usize,
 }
@@ -72,6 +73,9 @@ pub(super) async fn run_short_faults(
     let before = experiment.measure_window().await?;
     let mut recovery_times = Vec::new();
     for (name, fault) in FAULTS {
+        if matches!(fault, Fault::Partition) && experiment.network.is_none() {
+            continue;
+        }
         eprintln!("{name}");
         experiment.apply_fault(fault).await?;
         recovery_times.push((name, experiment.measure_recovery(&before).await?));
@@ -92,7 +96,10 @@ impl Experiment {
         let builder = arguments.cluster.configure_cluster()?.with_nodes(node_count);
         let builder = builder.with_disks_per_node(1).with_setting("placement.sample_count", 1);
         let mut harness = Harness::from_builder(arguments, builder, Some(MB)).await?;
-        let network = Network::install_relays(&mut harness.cluster).await?;
+        let network = match set_count {
+            1 => Some(Network::install_relays(&mut harness.cluster).await?),
+            _ => None,
+        };
         harness.reset_bandwidth("all").await?;
         let workload = Workload {
             clients: CLIENTS_PER_SET * set_count,
@@ -133,6 +140,7 @@ impl Experiment {
                 try_join_all(NODES.map(|index| harness.start_node(index))).await?;
             }
             Fault::Partition => {
+                let network = network.as_ref().context("a partition needs relays")?;
                 network.isolate_nodes(NODES);
                 load.run_window(FAULT_SECONDS).await;
                 network.set_blocked_links([]);
