@@ -21,6 +21,25 @@ Repair also awaited hints, for each object with 9 holders. Deferring for it trad
 which then found a backlog of over 10 s and did not wait. Its hints now follow those of Completes, and get half of the disk's queue without passing it.
 New shards then wait no longer than Complete waits for a queued one.
 
+## Recovery from one outage
+
+`deferral_never_ends_after_outage.py` stalls disks of a saturated set for 30 s. These are single runs of the development profile.
+
+| Time after the outage | 3 disks: new masters with 9 and 12 holders | Masters with under 12 | 1 disk: new masters with 11 and 12 | Masters with under 12 |
+|---|---|---|---|---|
+| 0 s | | 34 | | 36 |
+| 30 s | 2, 28 | 31 | 3, 29 | 33 |
+| 60 s | 0, 20 | 28 | 0, 22 | 20 |
+| 90 s | 0, 23 | 0 | 0, 20 | 0 |
+| 120 s | 0, 34 | 0 | 0, 35 | 0 |
+
+## Short faults
+
+Does any other short fault start a state that feeds itself, also with 48 gateways? `barrow bench scenario short-faults` asks that on one machine with 32 vCPUs.
+
+The scenario's first version seemed to find two, and both were its own. `--sync-time 0s` left every fsync waiting behind the capped transfers, which cost a
+fifth of the goodput. And the relays of 48 nodes used up the descriptors of the benchmark's process, so that nodes could not connect.
+
 ## Measurements
 
 Three alternating runs of f655f211 and this change on a quiet machine with 32 AMD EPYC vCPUs, three workloads at a time on 10 to 12 of them each. The
