@@ -37,6 +37,18 @@ New shards then wait no longer than Complete waits for a queued one.
 
 Does any other short fault start a state that feeds itself, also with 48 gateways? `barrow bench scenario short-faults` asks that on one machine with 32 vCPUs.
 
+It found none, in one run of each size with the development profile. No master failed. The table has the seconds from the end of each fault to the
+first window of 20 s with 90% of the earlier goodput, no retry, only masters with 12 holders, and a healthy status.
+
+| Fault of 15 s | 12 nodes | 48 nodes |
+|---|---|---|
+| 1 disk of each set stalls; 3 stall; 3 fail | 63; 87; 89 | 113; 63; 84 |
+| 5 disks are slow; 2 have latency | 0; 26 | 23; 46 |
+| All fsyncs are slow; 30% of writes are late | 0; 24 | 0; 0 |
+| 3 nodes pause; are killed; are cut off | 67; 84; 63 | 31; 110; not run |
+
+Most of that time is the repayment of the backlog, at a share that starts at a twelfth. One master with a late twelfth holder postpones the result by a window.
+
 The scenario's first version seemed to find two, and both were its own. `--sync-time 0s` left every fsync waiting behind the capped transfers, which cost a
 fifth of the goodput. And the relays of 48 nodes used up the descriptors of the benchmark's process, so that nodes could not connect.
 
