@@ -7,6 +7,7 @@ import socket
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from urllib.parse import unquote_plus
 
 import pytest
 from adapters import AwsCli, MinioClient
@@ -208,6 +209,30 @@ def test_refused_events_delay_no_other_key(cluster, s3, bucket, unreliable):
     unreliable.wait_for_records(bucket, 1)
     put_rules(s3, bucket)
     wait_until(lambda: not list_backlogs(cluster))
+
+
+def test_keys_that_get_server_errors_delay_no_newer_key(cluster, s3, bucket, unreliable):
+    put_rules(s3, bucket, create_rule("unreliable"))
+    unreliable.status = 500
+    for index in range(2 * TIMEOUT_SECONDS):
+        s3.put_object(Bucket=bucket, Key=f"broken/{index}")
+    s3.put_object(Bucket=bucket, Key="sequel")
+    # The gateway makes at most 3 attempts.
+    wait_until(lambda: sum(b'"sequel"' in body for body in unreliable.failed_bodies) > 3)
+    unreliable.status = 200
+    wait_until(lambda: not list_backlogs(cluster))
+
+
+def test_filter_matches_literally_or_encoded_like_a_form_field(s3, bucket, receiver):
+    values = {"reel+1/": "prefix", "caf%C3%A9/": "prefix", "100%/": "prefix", "%3D2.mov": "suffix"}
+    filters = [{"FilterRules": [{"Name": name, "Value": value}]} for value, name in values.items()]
+    rules = [create_rule("pipeline", Id=str(id(it)), Filter={"Key": it}) for it in filters]
+    put_rules(s3, bucket, *rules)
+    selected = ["reel 1/a", "reel+1/a", "café/a", "100%/a", "take=2.mov"]
+    for key in ["reel1/a", "cafe/a", *selected]:
+        s3.put_object(Bucket=bucket, Key=key)
+    records = receiver.wait_for_records(bucket, len(selected))
+    assert {unquote_plus(record["s3"]["object"]["key"]) for record in records} == set(selected)
 
 
 def test_removing_the_rule_of_a_dead_webhook_drops_its_events(cluster, s3, bucket):

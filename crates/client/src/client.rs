@@ -48,7 +48,8 @@ impl Client {
         }
         let path = options.ca_certificate.as_deref().unwrap_or(Path::new(SYSTEM_CA_CERTIFICATES));
         let uses_tls = endpoints.iter().any(|endpoint| endpoint.uses_tls);
-        let connector = uses_tls.then(|| build_tls_config(path)).transpose()?;
+        let connector =
+            uses_tls.then(|| build_tls_config(path, options.key_exchange)).transpose()?;
         let create_pool = |endpoint: &Endpoint| {
             Arc::new(ConnectionPool::new(endpoint.clone(), connector.clone()))
         };
@@ -194,6 +195,7 @@ impl Client {
             headers: head.headers,
             body,
             timeout: options.timeout,
+            max_buffered_size: options.max_response_size,
             connection: Some(connection),
             pool: pool.clone(),
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use barrow_tls::{TlsStream, create_client_config};
+use barrow_tls::{KeyExchange, TlsStream, create_client_config};
 use http::Uri;
 use http::uri::Authority;
 use hyper::client::conn::http1::{self, SendRequest};
@@ -25,6 +25,8 @@ use crate::{ClientOptions, Error, Result};
 
 /// Older connections are not reused, because a request could cross the server's idle close.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
+/// An object can have as many headers as a request, and a response adds those of the server and its proxies.
+const MAX_HEADER_COUNT: usize = 256;
 /// Version 2 of the PROXY protocol with the command LOCAL: the sender is itself the client.
 const LOCAL_PROXY_HEADER: &[u8] = b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0";
 
@@ -67,7 +69,7 @@ impl fmt::Display for Endpoint {
 }
 
 /// Builds a configuration that trusts the certificates in the PEM file at `path`.
-pub(crate) fn build_tls_config(path: &Path) -> Result<Arc<ClientConfig>> {
+pub(crate) fn build_tls_config(path: &Path, groups: KeyExchange) -> Result<Arc<ClientConfig>> {
     let describe_error = |error: &dyn fmt::Display| {
         Error::InvalidOption(format!("cannot load CA certificates from {path:?}: {error}"))
     };
@@ -80,7 +82,7 @@ pub(crate) fn build_tls_config(path: &Path) -> Result<Arc<ClientConfig>> {
     if roots.is_empty() {
         return Err(describe_error(&"the file contains no valid certificate"));
     }
-    Ok(create_client_config(roots, rustls::DEFAULT_VERSIONS))
+    Ok(create_client_config(roots, rustls::DEFAULT_VERSIONS, groups))
 }
 
 /// An open connection. Dropping it closes the socket.
@@ -111,7 +113,10 @@ impl ConnectionPool {
             .open_stream(options)
             .await
             .map_err(|cause| Error::Connect { endpoint: self.endpoint.to_string(), cause })?;
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        let (sender, driver) = http1::Builder::new()
+            .max_headers(MAX_HEADER_COUNT)
+            .handshake(TokioIo::new(stream))
+            .await?;
         Ok(Connection { sender, _task: AbortOnDropHandle::new(tokio::spawn(driver)) })
     }
 

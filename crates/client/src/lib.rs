@@ -25,6 +25,7 @@ mod streams;
 mod versions;
 
 pub use barrow_signature::Credentials;
+pub use barrow_tls::KeyExchange;
 pub use body::BodyFault;
 pub use client::{Client, Statistics};
 pub use connection::Endpoint;

@@ -5,7 +5,9 @@ use http::Method;
 use quick_xml::escape::escape;
 use serde::Deserialize;
 
-use crate::{Client, Content, Payload, Request, Result, StreamingResponse};
+use crate::{Client, Content, Error, Payload, Request, Result, StreamingResponse};
+
+const MAX_PART_COUNT: usize = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Upload {
@@ -132,6 +134,12 @@ impl Client {
             parts.extend(page.parts);
             if !page.is_truncated {
                 return Ok(parts);
+            }
+            if parts.last().is_none_or(|part| part.number <= marker) || parts.len() > MAX_PART_COUNT
+            {
+                let reason =
+                    format!("the parts do not end, or do not continue after part {marker}");
+                return Err(Error::InvalidResponse(reason));
             }
         }
     }

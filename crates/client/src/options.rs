@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use barrow_config::{AccessKey, Config, Network};
+use barrow_tls::KeyExchange;
 
 use crate::{Credentials, Endpoint, PayloadMode, Result};
 
@@ -15,6 +16,9 @@ pub struct ClientOptions {
     pub credentials: Credentials,
     /// PEM file of the authorities to trust for HTTPS, in place of the system's.
     pub ca_certificate: Option<PathBuf>,
+    pub key_exchange: KeyExchange,
+    /// A response that is read into memory fails beyond this many bytes.
+    pub max_response_size: usize,
     /// How PutObject and UploadPart send their bodies.
     pub payload_mode: PayloadMode,
     pub max_attempts: u32,
@@ -36,6 +40,8 @@ impl ClientOptions {
             endpoints,
             credentials,
             ca_certificate: None,
+            key_exchange: KeyExchange::Fast,
+            max_response_size: usize::MAX,
             payload_mode: PayloadMode::Unsigned,
             max_attempts: 3,
             initial_backoff: Duration::from_secs(1),

@@ -13,6 +13,9 @@ use serde::de::DeserializeOwned;
 use crate::connection::{Connection, ConnectionPool};
 use crate::{Content, Error, Result};
 
+/// An error quotes at most this many bytes of a body that is not in the expected format.
+const MAX_QUOTED_SIZE: usize = 1024;
+
 /// A response with its whole body.
 #[derive(Clone, Debug)]
 pub struct Response {
@@ -38,9 +41,13 @@ impl Response {
         String::from_utf8_lossy(&self.body).into_owned()
     }
 
+    fn quote_body(&self) -> String {
+        String::from_utf8_lossy(&self.body[..self.body.len().min(MAX_QUOTED_SIZE)]).into_owned()
+    }
+
     pub fn parse_xml<T: DeserializeOwned>(&self) -> Result<T> {
         quick_xml::de::from_reader(&self.body[..])
-            .map_err(|error| Error::InvalidResponse(format!("{error} in {:?}", self.get_text())))
+            .map_err(|error| Error::InvalidResponse(format!("{error} in {:?}", self.quote_body())))
     }
 
     pub(crate) fn require_header(&self, name: &str) -> Result<String> {
@@ -61,6 +68,7 @@ pub struct StreamingResponse {
     pub headers: HeaderMap,
     pub(crate) body: Incoming,
     pub(crate) timeout: Duration,
+    pub(crate) max_buffered_size: usize,
     pub(crate) connection: Option<Connection>,
     pub(crate) pool: Arc<ConnectionPool>,
 }
@@ -81,10 +89,16 @@ impl StreamingResponse {
         Ok(chunk)
     }
 
+    /// A body beyond `max_response_size` is an error. If the status is one too, it is cut off instead.
     pub async fn read_to_end(mut self) -> Result<Response> {
-        let mut body = Vec::new();
-        while let Some(chunk) = self.read_chunk().await? {
+        let (mut body, limit) = (Vec::new(), self.max_buffered_size);
+        while body.len() <= limit
+            && let Some(chunk) = self.read_chunk().await?
+        {
             body.extend_from_slice(&chunk);
+        }
+        if body.len() > limit && self.status.is_success() {
+            return Err(Error::InvalidResponse(format!("the body has more than {limit} bytes")));
         }
         Ok(Response { status: self.status, headers: self.headers, body: body.into() })
     }
@@ -106,7 +120,7 @@ impl StreamingResponse {
         Err(response.parse_error().unwrap_or_else(|| Error::Service {
             status: response.status,
             code: response.status.canonical_reason().unwrap_or("Unknown").replace(' ', ""),
-            message: response.get_text(),
+            message: response.quote_body(),
         }))
     }
 }

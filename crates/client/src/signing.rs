@@ -8,6 +8,7 @@ use barrow_signature::{ChunkSigner, encode_component, encode_path, payload};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
+use http::header::{EXPECT, HeaderValue};
 use sha2::{Digest, Sha256};
 
 use crate::body::Chunks;
@@ -64,15 +65,19 @@ pub(crate) async fn sign_request(
     let payload_hash = compute_payload_hash(request).await;
     let time = request.signing_time.unwrap_or_else(SystemTime::now);
     let chunks = request.payload.clone().into_chunks(CHUNK_SIZE);
-    if let Some(lifetime) = request.lifetime {
-        options.credentials.presign_request(&mut message, time, lifetime)?;
-        return Ok(message.map(|()| Box::new(chunks) as Chunks));
-    }
-    let signer = options.credentials.sign_request(&mut message, &payload_hash, time)?;
     let mode = request.payload_mode;
-    Ok(message.map(|()| {
+    let body: Chunks = if let Some(lifetime) = request.lifetime {
+        options.credentials.presign_request(&mut message, time, lifetime)?;
+        Box::new(chunks)
+    } else {
+        let signer = options.credentials.sign_request(&mut message, &payload_hash, time)?;
         if mode.is_chunked() { frame_chunks(chunks, mode, signer) } else { Box::new(chunks) }
-    }))
+    };
+    // A proxy such as nginx answers this header itself and removes it, so it must not be signed.
+    if request.expects_continue {
+        message.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
+    }
+    Ok(message.map(|()| body))
 }
 
 fn format_uri(request: &Request) -> String {
@@ -96,9 +101,6 @@ fn generate_headers(request: &Request, endpoint: &Endpoint) -> Vec<(&'static str
     }
     if mode.has_trailer() {
         headers.push(("x-amz-trailer", TRAILER_NAME.to_owned()));
-    }
-    if request.expects_continue {
-        headers.push(("expect", "100-continue".to_owned()));
     }
     headers
 }

@@ -94,10 +94,16 @@ impl Delivery {
     async fn run_queue_scans(self: &Arc<Self>, replica: &Replica, name: &TargetName) {
         let worker = replica.workers.register_worker("outbox");
         let selection = Selection::new(name.format_scope(), "");
-        let mut start = selection.prefix.clone();
+        let (mut start, mut last_page) = (selection.prefix.clone(), selection.prefix.clone());
         loop {
             if replica.set.is_coordinator(replica.member, &worker).await {
-                worker.record_run(self.resume_queues(replica, &selection, &mut start).await);
+                let scan = async {
+                    if !self.resume_queues(replica, &selection, &mut start).await? {
+                        self.resume_newest_queue(replica, &selection, &mut last_page).await?;
+                    }
+                    DiskResult::Ok(())
+                };
+                worker.record_run(scan.await);
             }
             sleep(SCAN_INTERVAL).await;
         }
@@ -105,12 +111,13 @@ impl Delivery {
 
     /// Starts the abandoned queues from the index key `start` on. While the target is down it starts
     /// only one, and the next call continues behind it. Keys that always fail thus starve no others.
+    /// Returns whether it has reached the end.
     async fn resume_queues(
         self: &Arc<Self>,
         replica: &Replica,
         selection: &Selection,
         start: &mut Bytes,
-    ) -> DiskResult<()> {
+    ) -> DiskResult<bool> {
         loop {
             let registers = replica.disk.get_registers();
             let page = scan_names(registers, selection, start.clone(), PAGE_LENGTH.get()).await?;
@@ -121,14 +128,43 @@ impl Delivery {
                 };
                 let target = queue.target.clone();
                 if self.resume_queue(replica, queue).await && self.is_target_down(&target) {
-                    return Ok(());
+                    return Ok(false);
                 }
             }
             if page.rows.len() < PAGE_LENGTH.get() {
                 *start = selection.prefix.clone();
-                return Ok(());
+                return Ok(true);
             }
         }
+    }
+
+    /// Starts the newest abandoned queue, which has had the fewest attempts. A target that seems down
+    /// may only be failing for the older keys, and one success ends that state.
+    ///
+    /// `last_page` is the index key at which the previous call has found the last rows.
+    async fn resume_newest_queue(
+        self: &Arc<Self>,
+        replica: &Replica,
+        selection: &Selection,
+        last_page: &mut Bytes,
+    ) -> DiskResult<()> {
+        let (registers, length) = (replica.disk.get_registers(), PAGE_LENGTH.get());
+        let rows = loop {
+            let rows = scan_names(registers, selection, last_page.clone(), length).await?.rows;
+            if rows.len() < length {
+                break rows;
+            }
+            // The pages overlap, so that the last one is never empty.
+            *last_page = rows[length / 2].key.clone();
+        };
+        for row in rows.iter().rev() {
+            if let Some(queue) = IndexedQueue::from_entry(&row.key, &row.summary)
+                && self.resume_queue(replica, queue).await
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether it has started a task, for which it may wait for a slot.
@@ -176,13 +212,14 @@ impl Delivery {
         node: Option<NodeId>,
     ) -> Option<Predecessor> {
         let cluster = &self.gateway.cluster;
+        let call = IsDeliveryRunning { register: key.register, target: target.clone() };
         let Some(node) = node.filter(|&node| node != cluster.node) else {
-            return Some(Predecessor::Stopped);
+            // One task is the caller's. Another is an attempt that a peer has delegated to this node.
+            return (self.count_tasks(&call) <= 1).then_some(Predecessor::Stopped);
         };
         if self.silent_nodes.lock().get(&node).is_some_and(|it| it.elapsed() < SILENCE_LIFETIME) {
             return Some(Predecessor::Silent);
         }
-        let call = IsDeliveryRunning { register: key.register, target: target.clone() };
         let Ok(is_running) = cluster.call_node(node, &call).await else {
             self.silent_nodes.lock().insert(node, Instant::now());
             return Some(Predecessor::Silent);

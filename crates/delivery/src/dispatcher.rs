@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_gateway::{Gateway, LocatedKey};
-use barrow_protocol::messages::IsDeliveryRunning;
+pub(crate) use barrow_protocol::messages::Predecessor;
+use barrow_protocol::messages::{AttemptProgress, IsDeliveryRunning};
 use barrow_protocol::records::{DeliveryTarget, OutboxQueue, TargetName};
 use barrow_protocol::reports::DeliveryFailure;
 use barrow_set_client::{NewQueue, SetClient};
@@ -15,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{DeliveryError, DeliveryResult};
+use crate::polled_tasks::PolledTasks;
 use crate::replication::PartTasks;
 use crate::targets::Targets;
 
@@ -38,30 +40,31 @@ const MAX_REFUSED_QUEUES: usize = 1024;
 /// Outlasts the timeout of a request and the pause before the next.
 const FAILURE_LIFETIME: Duration = Duration::from_mins(2);
 
+/// Errors can quote the response of a target, and go into logs and into the replies of status.
+const MAX_ERROR_LENGTH: usize = 2048;
+
+impl DeliveryError {
+    pub(crate) fn format_excerpt(&self) -> String {
+        self.to_string().chars().take(MAX_ERROR_LENGTH).collect()
+    }
+}
+
 /// The delivery role of one node.
 pub struct Delivery {
     pub(crate) gateway: Arc<Gateway>,
     pub(crate) targets: watch::Sender<Arc<Targets>>,
     pub(crate) part_tasks: PartTasks,
+    pub(crate) attempt_tasks: PolledTasks<(ObjectKey, DeliveryTarget), AttemptProgress>,
     /// When each node last failed to say whether it runs a queue.
     pub(crate) silent_nodes: Mutex<BTreeMap<NodeId, Instant>>,
     states: Mutex<BTreeMap<TargetName, TargetState>>,
     started_at: Instant,
 }
 
-/// What can have preceded an attempt on a queue.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Predecessor {
-    /// This node has just created the queue.
-    None,
-    /// Every earlier attempt has ended, and its writes have settled.
-    Stopped,
-    /// The node of an earlier attempt does not answer, and may still be running it.
-    Silent,
-}
-
 /// What this node knows of one target.
-struct TargetState {
+pub(crate) struct TargetState {
+    /// The node that repeats failed attempts for this one. `None` is this node.
+    pub delegate: Option<NodeId>,
     slots: Arc<Semaphore>,
     /// The queues that run, wait for a slot or have just failed, each with its number of tasks.
     registered: BTreeMap<IsDeliveryRunning, usize>,
@@ -92,6 +95,7 @@ impl Delivery {
             gateway,
             targets: watch::Sender::default(),
             part_tasks: PartTasks::default(),
+            attempt_tasks: PolledTasks::default(),
             silent_nodes: Mutex::default(),
             states: Mutex::default(),
             started_at: Instant::now(),
@@ -128,8 +132,11 @@ impl Delivery {
     /// Also returns true while the writes of this node's previous process may be in flight.
     pub fn is_running(&self, queue: &IsDeliveryRunning) -> bool {
         let is_remote = matches!(queue.target, DeliveryTarget::Remote(_));
-        (is_remote && self.started_at.elapsed() < SETTLING_DELAY)
-            || self.change_state(&queue.target, |state| state.registered.contains_key(queue))
+        (is_remote && self.started_at.elapsed() < SETTLING_DELAY) || self.count_tasks(queue) > 0
+    }
+
+    pub(crate) fn count_tasks(&self, queue: &IsDeliveryRunning) -> usize {
+        self.change_state(&queue.target, |state| state.registered.get(queue).map_or(0, |&it| it))
     }
 
     /// Returns the last failure of each target, unless it is old or its key has succeeded since.
@@ -193,7 +200,10 @@ impl Delivery {
             result = self.repeat_queue(key, target).await;
         }
         drop(slot);
-        let error = result.err().filter(|error| !matches!(error, ClaimLost));
+        if matches!(result, Err(ClaimLost)) {
+            return;
+        }
+        let error = result.err();
         self.record_result(target, &key.name, error.as_ref());
         if let Some(error) = error {
             sleep(if matches!(error, Unsettled(_)) { SETTLING_DELAY } else { FAILURE_DELAY }).await;
@@ -211,20 +221,6 @@ impl Delivery {
         Ok(())
     }
 
-    async fn attempt_queue(
-        &self,
-        key: &LocatedKey,
-        queue: OutboxQueue,
-        predecessor: Predecessor,
-    ) -> DeliveryResult<()> {
-        match queue {
-            OutboxQueue::Events(name, queue) => self.deliver_events(key, &name, queue.events).await,
-            OutboxQueue::Copies(destination, queue) => {
-                Box::pin(self.copy_versions(key, &destination, queue, predecessor)).await
-            }
-        }
-    }
-
     fn record_result(
         &self,
         target: &DeliveryTarget,
@@ -240,22 +236,24 @@ impl Delivery {
             };
             let labels = [("kind", name.kind.get_name().to_owned()), ("target", name.name.clone())];
             metrics::counter!("barrow_delivery_failures_total", &labels).increment(1);
+            let is_isolated = error.is_refusal() && state.registered.len() < MAX_REFUSED_QUEUES;
+            let error = error.format_excerpt();
             if state.last_failure.as_ref().is_none_or(|(time, _)| time.elapsed() >= FAILURE_LIFETIME) {
                 tracing::warn!(target = %name, key, %error, "a delivery failed, and will be repeated");
             }
-            let is_isolated = error.is_refusal() && state.registered.len() < MAX_REFUSED_QUEUES;
             state.consecutive_failures = if is_isolated { 0 } else { state.consecutive_failures.saturating_add(1) };
-            let failure = DeliveryFailure { target: name, key, error: error.to_string(), age_seconds: 0 };
+            let failure = DeliveryFailure { target: name, key, error, age_seconds: 0 };
             state.last_failure = Some((Instant::now(), failure));
         });
     }
 
-    fn change_state<T>(
+    pub(crate) fn change_state<T>(
         &self,
         target: &DeliveryTarget,
         change: impl FnOnce(&mut TargetState) -> T,
     ) -> T {
         let create_state = || TargetState {
+            delegate: None,
             slots: Arc::new(Semaphore::new(SLOT_COUNT.get())),
             registered: BTreeMap::new(),
             consecutive_failures: 0,

@@ -8,15 +8,19 @@
 //! | Module | Job |
 //! |---|---|
 //! | `targets` | The interfaces to webhooks and remotes. The `s3` crate implements them over HTTP |
+//! | `delegation` | Repeats a failed attempt on another node |
+//! | `polled_tasks` | Runs the attempts and parts that other nodes have passed to this one |
 //! | `events` | Runs a queue of events |
 //! | `replication` | Runs a queue of copies, queues existing versions, and compares and reads copies |
 //! | `backlog` | What status shows |
 
 mod backlog;
 mod coordinator;
+mod delegation;
 mod dispatcher;
 mod error;
 mod events;
+mod polled_tasks;
 mod replication;
 mod targets;
 

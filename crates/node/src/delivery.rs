@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use barrow_protocol::messages::{CopyPart, IsDeliveryRunning, PartProgress};
+use barrow_protocol::messages::{
+    AttemptDelivery, AttemptProgress, CopyPart, IsDeliveryRunning, PartProgress,
+};
 use barrow_replica::NodeHandler;
 
 use crate::node::Node;
@@ -19,6 +21,12 @@ impl Node {
 impl NodeHandler<IsDeliveryRunning> for Node {
     async fn handle_call(self: &Arc<Self>, call: IsDeliveryRunning) -> bool {
         self.delivery.is_running(&call)
+    }
+}
+
+impl NodeHandler<AttemptDelivery> for Node {
+    async fn handle_call(self: &Arc<Self>, call: AttemptDelivery) -> AttemptProgress {
+        self.delivery.attempt_for_peer(call).await
     }
 }
 

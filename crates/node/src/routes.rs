@@ -66,6 +66,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<ScanIndexes>();
 
     router.add_node_call::<IsDeliveryRunning>();
+    router.add_node_call::<AttemptDelivery>();
     router.add_node_call::<CopyPart>();
 
     router.add_disk_call::<Replica, ReadUploadLoad>();

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use barrow_config::read_text_file;
-use barrow_tls::{create_client_config, create_server_config};
+use barrow_tls::{KeyExchange, create_client_config, create_server_config};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
@@ -50,7 +50,8 @@ impl TlsIdentity {
         let mut roots = RootCertStore::empty();
         let result = authorities.iter().cloned().try_for_each(|authority| roots.add(authority));
         result.map_err(|error| TlsError::new("ca_certificate", ca_certificate, error))?;
-        let client_config = create_client_config(roots.clone(), &[&rustls::version::TLS13]);
+        let client_config =
+            create_client_config(roots.clone(), &[&rustls::version::TLS13], KeyExchange::Fast);
         let verify_chain = || -> Result<_, Box<dyn std::error::Error>> {
             let provider = client_config.crypto_provider().clone();
             let verifier =

@@ -90,11 +90,9 @@ impl Service {
         response.headers_mut().extend(cors_headers);
         response.set_header("x-amz-request-id", id);
         response.set_header(SERVER, "Barrow");
-        // Some SDKs correct their signing time by this header, and would then fail on other nodes.
-        let peer_clocks = &self.gateway.cluster.peer_clocks;
-        if peer_clocks.is_local_clock_wrong() {
-            response.set_header(DATE, format_http_date(peer_clocks.compare_clocks().median));
-        }
+        // hyper would use the local clock, and its cached date stands still after that has gone back.
+        let now = self.gateway.cluster.peer_clocks.get_response_time();
+        response.set_header(DATE, format_http_date(now));
         if may_omit_continue || self.should_close_connection(&exchange.connection) {
             response.set_header(CONNECTION, "close");
         }

@@ -4,8 +4,8 @@
 //! from the others, the node continues from the latest time on which any node has seen most clocks
 //! agree. A node that has seen no agreement since its start contributes its wall clock instead.
 //!
-//! While a node's own clock is wrong, its `Date` header has the median, because some SDKs set their
-//! clocks by that header.
+//! The `Date` header has the median too. Some SDKs set their clocks by it, and another site computes
+//! from it when its writes expire.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -184,6 +184,14 @@ impl PeerClocks {
         } else {
             contradicted_at.take_if(|instant| instant.elapsed() > EVIDENCE_HOLD_TIME);
         }
+    }
+
+    /// Returns the time for the `Date` header of a response.
+    pub fn get_response_time(&self) -> Timestamp {
+        let clocks = self.compare_clocks();
+        // The peers may be the wrong ones, and a client that adopted their time would be refused.
+        let is_disputed = clocks.find_offset_seconds().is_some() && !self.is_local_clock_wrong();
+        if is_disputed { clocks.local } else { clocks.median }
     }
 
     /// Returns whether both the peers and a client contradict this node's clock.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::kx_group::{SECP256R1, X25519};
+use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 
@@ -21,13 +21,26 @@ fn create_provider() -> CryptoProvider {
     provider
 }
 
+/// The key exchange groups that a client offers.
+#[derive(Clone, Copy)]
+pub enum KeyExchange {
+    /// For Barrow's own servers. A rustls server selects P-384 whenever it is offered, which costs more
+    /// than the rest of a handshake.
+    Fast,
+    /// Also P-384. Some servers accept no other group, and TLS 1.2 needs it for a P-384 certificate.
+    Compatible,
+}
+
 pub fn create_client_config(
     authorities: RootCertStore,
     versions: &[&'static SupportedProtocolVersion],
+    key_exchange: KeyExchange,
 ) -> Arc<ClientConfig> {
-    // A rustls server selects P-384 whenever it is offered, which costs more than the rest of a
-    // handshake. Every TLS 1.3 server supports P-256.
-    let provider = CryptoProvider { kx_groups: vec![X25519, SECP256R1], ..create_provider() };
+    let kx_groups = match key_exchange {
+        KeyExchange::Fast => vec![X25519, SECP256R1],
+        KeyExchange::Compatible => vec![X25519, SECP256R1, SECP384R1],
+    };
+    let provider = CryptoProvider { kx_groups, ..create_provider() };
     let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(versions)
         .expect("ring supports all versions")

@@ -20,5 +20,5 @@ mod record;
 mod stream;
 mod writer;
 
-pub use config::{create_client_config, create_server_config};
+pub use config::{KeyExchange, create_client_config, create_server_config};
 pub use stream::TlsStream;

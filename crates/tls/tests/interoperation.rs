@@ -5,7 +5,7 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
 
-use barrow_tls::{TlsStream, create_client_config, create_server_config};
+use barrow_tls::{KeyExchange, TlsStream, create_client_config, create_server_config};
 use rustls::crypto::ring::{cipher_suite, default_provider};
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
@@ -350,7 +350,7 @@ async fn plain_http_is_refused_without_waiting_for_more_bytes() {
 
 #[tokio::test]
 async fn an_untrusted_certificate_fails_on_both_sides_with_its_cause() {
-    let client = create_client_config(RootCertStore::empty(), ALL_VERSIONS);
+    let client = create_client_config(RootCertStore::empty(), ALL_VERSIONS, KeyExchange::Fast);
     let (socket, peer_socket) = duplex(LARGE_PIPE_SIZE);
     let (client, server) = join!(
         TlsStream::connect(client, get_server_name(), socket),
@@ -367,7 +367,7 @@ async fn only_the_two_ends_of_a_session_share_a_channel_binding() {
     let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
-    let client = create_client_config(roots, ALL_VERSIONS);
+    let client = create_client_config(roots, ALL_VERSIONS, KeyExchange::Fast);
     let server = create_server_config(vec![identity.cert.der().clone()], key).unwrap();
     let mut bindings = Vec::new();
     for _ in 0..2 {

@@ -26,6 +26,7 @@ pub struct Feature {
 }
 
 impl Feature {
+
     /// The marker of a drain's copy names the generation of its set.
     pub const COPY_GENERATIONS: Self = Self { first_version: 6 };
     /// The message that erases the old data of one set, on a disk of any set.
@@ -34,6 +35,8 @@ impl Feature {
     pub const REPLICATION_STAMPS: Self = Self { first_version: 6 };
     /// A move may have the cause [`Abandonment`](crate::MoveCause::Abandonment).
     pub const ABANDONED_DISKS: Self = Self { first_version: 6 };
+    /// The call `AttemptDelivery`.
+    pub const DELEGATED_DELIVERY: Self = Self { first_version: 6 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

@@ -2,13 +2,15 @@
 //! it does not depend on a release, and an import passes every check of a client's request.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use barrow_admin::calls::ListAvailable;
+use barrow_admin::calls::{GetClusterStatus, ListAvailable};
 use barrow_admin::{GetQuota, SetQuota};
 use barrow_client::{Error, Method, Request, Response, StatusCode};
+use barrow_protocol::usage::{QuotaUsage, Usage};
 use barrow_types::NodeId;
 use bytes::Bytes;
 use clap::Args;
@@ -16,6 +18,8 @@ use clap::builder::PossibleValuesParser;
 use serde::{Deserialize, Serialize};
 
 use super::AdminClient;
+use super::output::format_bytes;
+use super::usage::sum_bucket_usages;
 use crate::ConfigArgument;
 use crate::cluster::read_file;
 
@@ -31,6 +35,11 @@ const SUBRESOURCES: [&str; 9] = [
     "notification",
     "replication",
 ];
+const PERMANENT_SUBRESOURCES: [&str; 2] = ["versioning", "object-lock"];
+const QUOTA: &str = "quota";
+/// The rule in the document of `object-lock`.
+const DEFAULT_RETENTION: &str = "default-retention";
+const LOCK_WITHOUT_RULE: &str = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>";
 
 #[derive(Args)]
 pub struct ImportArguments {
@@ -38,8 +47,11 @@ pub struct ImportArguments {
     #[arg(value_name = "FILE")]
     path: PathBuf,
     /// Leave these settings as they are
-    #[arg(long, value_name = "SETTING,...", value_delimiter = ',', value_parser = PossibleValuesParser::new(SUBRESOURCES))]
+    #[arg(long, value_name = "SETTING,...", value_delimiter = ',', value_parser = PossibleValuesParser::new(list_setting_names()))]
     without: Vec<String>,
+    /// Remove these settings, like those that the file lacks
+    #[arg(long, value_name = "SETTING,...", value_delimiter = ',', value_parser = PossibleValuesParser::new(list_setting_names().filter(|it| !PERMANENT_SUBRESOURCES.contains(it))))]
+    clear: Vec<String>,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -86,28 +98,126 @@ impl BucketClient {
         Ok(ExportedBucket { quota_bytes, settings })
     }
 
-    /// Returns the settings that have failed, each with its error.
-    async fn import_bucket(&self, name: &str, bucket: &ExportedBucket) -> Vec<String> {
-        let create_request = || Request::new(Method::PUT, format!("/{name}"));
-        if let Err(error) = self.send_request(create_request()).await
+    /// Gives the bucket `name` the settings of `bucket`, except those in `without`.
+    async fn import_bucket(
+        &self,
+        name: &str,
+        bucket: &ExportedBucket,
+        without: &[String],
+    ) -> Result<ImportOutcome> {
+        if let Err(error) = self.send_request(Request::new(Method::PUT, format!("/{name}"))).await
             && error.get_code() != "BucketAlreadyOwnedByYou"
         {
-            return vec![format!("creation: {error}")];
+            return Err(anyhow!("creation: {error}"));
         }
-        let mut failures = Vec::new();
-        for subresource in SUBRESOURCES {
-            let Some(document) = bucket.settings.get(subresource) else { continue };
-            let request = create_request().with_query(subresource, "");
-            let result = self.send_request(request.with_body(Bytes::from(document.clone()))).await;
-            failures.extend(result.err().map(|error| format!("{subresource}: {error}")));
+        let (present, mut outcome) = (self.export_bucket(name).await?, ImportOutcome::default());
+        let is_imported = |setting: &str| without.iter().all(|it| it != setting);
+        // These go first, because replication rules keep versioning from being suspended.
+        for subresource in SUBRESOURCES.into_iter().filter(|it| is_imported(it)) {
+            if present.settings.contains_key(subresource)
+                && !bucket.settings.contains_key(subresource)
+                && let Some(request) = create_removal_request(name, subresource)
+                && outcome.record_result(subresource, self.send_request(request).await)
+            {
+                outcome.notes.push(format!("removed {subresource}"));
+            }
         }
-        if bucket.quota_bytes.is_some() {
-            let call = SetQuota { bucket: name.to_owned(), quota_bytes: bucket.quota_bytes };
-            let result = self.admin.call_cluster(&call).await;
-            failures.extend(result.err().map(|error| format!("quota: {error:#}")));
+        let mut has_versioning_failed = false;
+        for subresource in SUBRESOURCES.into_iter().filter(|it| is_imported(it)) {
+            let Some(mut document) = bucket.settings.get(subresource).map(String::as_str) else {
+                continue;
+            };
+            match subresource {
+                "object-lock" if !is_imported(DEFAULT_RETENTION) => {
+                    document = present.settings.get(subresource).map_or(LOCK_WITHOUT_RULE, |it| it);
+                }
+                // The same rule that adds a delete marker would delete the object for good.
+                "lifecycle" if has_versioning_failed => continue,
+                _ => {}
+            }
+            let request = create_put_request(name, subresource, document);
+            let has_succeeded =
+                outcome.record_result(subresource, self.send_request(request).await);
+            has_versioning_failed |= !has_succeeded && subresource == "versioning";
         }
-        failures
+        if is_imported(QUOTA) && bucket.quota_bytes != present.quota_bytes {
+            let result = self.import_quota(name, bucket.quota_bytes, &mut outcome.notes).await;
+            outcome.record_result(QUOTA, result);
+        }
+        Ok(outcome)
     }
+
+    /// A second site keeps the versions that the first has deleted, so the same quota could stop its
+    /// writers. A quota of 0 is meant to do that.
+    async fn import_quota(
+        &self,
+        name: &str,
+        quota_bytes: Option<u64>,
+        notes: &mut Vec<String>,
+    ) -> Result<()> {
+        if let Some(quota_bytes @ 1..) = quota_bytes {
+            let status = self.admin.call_cluster(&GetClusterStatus { is_sample: true }).await?;
+            let used_bytes = sum_bucket_usages(&status).get(name).map_or(0, Usage::get_total_bytes);
+            if (QuotaUsage { quota_bytes, used_bytes }).is_exceeded() {
+                let [quota, used] = [quota_bytes, used_bytes].map(format_bytes);
+                notes.push(format!(
+                    "WARNING: skipped the quota of {quota}, because the bucket has {used}"
+                ));
+                return Ok(());
+            }
+        }
+        self.admin.call_cluster(&SetQuota { bucket: name.to_owned(), quota_bytes }).await?;
+        notes.extend(quota_bytes.is_none().then(|| format!("removed {QUOTA}")));
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct ImportOutcome {
+    /// Each names a setting and its error.
+    failures: Vec<String>,
+    notes: Vec<String>,
+}
+
+impl ImportOutcome {
+    /// Returns whether `result` is a success.
+    fn record_result<T>(&mut self, setting: &str, result: Result<T, impl Display>) -> bool {
+        result.map_err(|error| self.failures.push(format!("{setting}: {error:#}"))).is_ok()
+    }
+}
+
+impl ExportedBucket {
+    fn clear_setting(&mut self, setting: &str) {
+        match setting {
+            QUOTA => self.quota_bytes = None,
+            DEFAULT_RETENTION => {
+                self.settings
+                    .entry("object-lock".into())
+                    .and_modify(|it| *it = LOCK_WITHOUT_RULE.into());
+            }
+            _ => _ = self.settings.remove(setting),
+        }
+    }
+}
+
+fn create_put_request(bucket: &str, subresource: &str, document: &str) -> Request {
+    let request = Request::new(Method::PUT, format!("/{bucket}")).with_query(subresource, "");
+    request.with_body(Bytes::from(document.to_owned()))
+}
+
+/// Returns `None` for a setting that no bucket can lose.
+fn create_removal_request(bucket: &str, subresource: &str) -> Option<Request> {
+    match subresource {
+        _ if PERMANENT_SUBRESOURCES.contains(&subresource) => None,
+        "notification" => {
+            Some(create_put_request(bucket, subresource, "<NotificationConfiguration/>"))
+        }
+        _ => Some(Request::new(Method::DELETE, format!("/{bucket}")).with_query(subresource, "")),
+    }
+}
+
+fn list_setting_names() -> impl Iterator<Item = &'static str> {
+    SUBRESOURCES.into_iter().chain([DEFAULT_RETENTION, QUOTA])
 }
 
 /// An empty `document` has only its declaration and the tags of its root.
@@ -132,8 +242,11 @@ pub async fn export_buckets(config: ConfigArgument) -> Result<()> {
 }
 
 pub async fn import_buckets(
-    ImportArguments { path, without, config }: ImportArguments,
+    ImportArguments { path, without, clear, config }: ImportArguments,
 ) -> Result<()> {
+    if let Some(setting) = clear.iter().find(|it| without.contains(it)) {
+        return Err(anyhow!("{setting} is in both --without and --clear"));
+    }
     let mut buckets: BTreeMap<String, ExportedBucket> = serde_json::from_str(&read_file(&path)?)
         .with_context(|| {
             format!("{} is not the output of `barrow admin export-buckets`", path.display())
@@ -145,14 +258,17 @@ pub async fn import_buckets(
         {
             return Err(anyhow!("bucket {name} has the unknown setting {setting:?}"));
         }
-        bucket.settings.retain(|subresource, _| !without.contains(subresource));
+        clear.iter().for_each(|setting| bucket.clear_setting(setting));
     }
     let (client, mut failure_count) = (BucketClient::connect(&config).await?, 0);
     for (name, bucket) in &buckets {
-        let failures = client.import_bucket(name, bucket).await;
+        let (failures, notes) = match client.import_bucket(name, bucket, &without).await {
+            Ok(ImportOutcome { failures, notes }) => (failures, notes),
+            Err(error) => (vec![format!("{error:#}")], Vec::new()),
+        };
         failure_count += usize::from(!failures.is_empty());
-        let outcome = if failures.is_empty() { "imported".to_owned() } else { failures.join("; ") };
-        writeln!(io::stdout(), "{name}: {outcome}")?;
+        let outcome = if failures.is_empty() { vec!["imported".to_owned()] } else { failures };
+        writeln!(io::stdout(), "{name}: {}", [outcome, notes].concat().join("; "))?;
     }
     ensure!(
         failure_count == 0,

@@ -111,6 +111,23 @@ async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation()
     Ok(())
 }
 
+/// Another site computes from this header when its writes expire, within seconds.
+#[tokio::test]
+async fn date_header_ignores_a_small_error_of_one_clock() -> Result<()> {
+    let (cluster, _) = start_cluster_with_clocks().await?;
+    let (client, start) = (cluster.create_node_client(1), jiff::Timestamp::now());
+    set_clock_offset(&cluster, 1, "+50")?;
+    // No metric shows so small an error. The node has read its new offset after one second.
+    wait_until("the node has had its offset for 3 s", || async {
+        let response = client.send(&Request::new(Method::HEAD, format!("/{BUCKET}"))).await?;
+        let date = jiff::fmt::rfc2822::parse(response.get_header("date").unwrap())?.timestamp();
+        let now = jiff::Timestamp::now();
+        assert!(date.duration_since(now).as_secs() < 10, "{date}");
+        Ok(now.duration_since(start).as_secs() >= 3)
+    })
+    .await
+}
+
 /// Returns the response of node `index` to a URL for `master` that expires `offset_hours` + 1 hours from now.
 pub async fn fetch_presigned_url(
     cluster: &Cluster,

@@ -1,58 +1,37 @@
 //! The parts that this node sends for the queues of any node.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CopyPart, PartProgress};
 use barrow_protocol::records::Destination;
-use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
 use super::multipart::describe_part;
 use crate::dispatcher::Delivery;
 use crate::error::{DeliveryError, DeliveryResult, TargetError};
+use crate::polled_tasks::{Callers, PolledTasks};
 
-/// How long one call waits for its part. It is below the timeout of the call.
-const POLL_DURATION: Duration = Duration::from_secs(4);
-
-/// The running parts, and those whose result no caller has fetched yet.
-#[derive(Default)]
-pub(crate) struct PartTasks(Mutex<BTreeMap<CopyPart, Arc<watch::Sender<PartProgress>>>>);
+pub(crate) type PartTasks = PolledTasks<CopyPart, PartProgress>;
 
 impl Delivery {
     /// Handles [`CopyPart`].
     pub async fn copy_part(self: &Arc<Self>, call: CopyPart) -> PartProgress {
-        let start_task = || self.start_part(call.clone());
-        let mut progress =
-            self.part_tasks.0.lock().entry(call.clone()).or_insert_with(start_task).subscribe();
-        _ = timeout(POLL_DURATION, progress.wait_for(|it| *it != PartProgress::Running)).await;
-        let progress = progress.borrow().clone();
-        if progress != PartProgress::Running {
-            self.part_tasks.0.lock().remove(&call);
-        }
-        progress
-    }
-
-    fn start_part(self: &Arc<Self>, call: CopyPart) -> Arc<watch::Sender<PartProgress>> {
-        let progress = Arc::new(watch::Sender::new(PartProgress::Running));
-        let (delivery, sender) = (self.clone(), progress.clone());
-        self.gateway.environment.spawn_task(async move {
-            sender.send_replace(match delivery.send_part(&call).await {
+        let (delivery, id) = (self.clone(), call.clone());
+        let start = |callers: Callers<_>| async move {
+            let result = tokio::select! {
+                biased;
+                result = delivery.send_part(&call) => result,
+                // The next attempt sends the part from another node. A late call starts it again here.
+                () = callers.wait_until_gone() => return PartProgress::Running,
+            };
+            match result {
                 Ok(()) => PartProgress::Stored,
                 Err(DeliveryError::Target(TargetError::Throttled(_))) => PartProgress::Throttled,
-                Err(error) => PartProgress::Failed { reason: error.to_string() },
-            });
-            // The caller may be between two calls, or may have stopped.
-            sleep(POLL_DURATION).await;
-            let mut tasks = delivery.part_tasks.0.lock();
-            if tasks.get(&call).is_some_and(|other| Arc::ptr_eq(other, &sender)) {
-                tasks.remove(&call);
+                Err(error) => PartProgress::Failed { reason: error.format_excerpt() },
             }
-        });
-        progress
+        };
+        let progress = self.part_tasks.poll_task(&self.gateway.environment, id, start).await;
+        progress.unwrap_or(PartProgress::Running)
     }
 
     async fn send_part(&self, call: &CopyPart) -> DeliveryResult<()> {

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use barrow_types::{ObjectKey, RegisterId, VersionId};
+use barrow_types::{ObjectKey, RegisterId, SetId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::NodeCall;
-use crate::records::{DeliveryTarget, Destination};
+use crate::records::{DeliveryTarget, Destination, OutboxQueue};
 
 /// Asks a node whether it is delivering the queue of the key with `register` for `target`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +20,44 @@ impl NodeCall for IsDeliveryRunning {
     /// A node that does not answer only causes repeated work.
     const TIMEOUT: Duration = Duration::from_secs(3);
     type Reply = bool;
+}
+
+/// What can have preceded an attempt on a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Predecessor {
+    /// The node has just created the queue.
+    None,
+    /// Every earlier attempt has ended, and its writes have settled.
+    Stopped,
+    /// The node of an earlier attempt does not answer, and may still be running it.
+    Silent,
+}
+
+/// Makes a node run one attempt on `queue` in place of the caller, unless it is doing so already. The
+/// caller repeats this until the attempt has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttemptDelivery {
+    pub set: SetId,
+    pub key: ObjectKey,
+    pub queue: OutboxQueue,
+    pub predecessor: Predecessor,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttemptProgress {
+    Running,
+    Succeeded,
+    ClaimLost,
+    /// The failure is no sign that other keys will fail.
+    Refused(String),
+    /// A write may still take effect.
+    Unsettled(String),
+    Failed(String),
+}
+
+impl NodeCall for AttemptDelivery {
+    const METHOD: &str = "delivery.attempt";
+    type Reply = AttemptProgress;
 }
 
 /// Makes a node send one part of a version to a remote upload, unless it is doing so already. A part

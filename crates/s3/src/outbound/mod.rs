@@ -7,12 +7,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_client::{Client, ClientOptions, Credentials, StatusCode};
+use barrow_client::{Client, ClientOptions, Credentials, KeyExchange, StatusCode};
 use barrow_config::LoadedTargets;
 use barrow_delivery::{RemoteTarget, TargetError, Targets, Transfers, WebhookTarget};
 
 use self::remote::HttpRemote;
 use self::webhook::HttpWebhook;
+
+/// The largest valid response is a page of 1,000 versions, each with an encoded key of 3 KiB.
+const MAX_RESPONSE_SIZE: usize = 8 << 20;
 
 /// Reads the certificates of `loaded`, and connects to nothing. The error names the invalid section.
 pub fn create_targets(loaded: &LoadedTargets, region: &str) -> Result<Targets, String> {
@@ -51,5 +54,12 @@ fn create_client(
     timeout: Duration,
 ) -> barrow_client::Result<Client> {
     let options = ClientOptions::new(vec![endpoint.parse()?], credentials);
-    Client::new(ClientOptions { ca_certificate, max_attempts: 1, timeout, ..options })
+    Client::new(ClientOptions {
+        ca_certificate,
+        key_exchange: KeyExchange::Compatible,
+        max_response_size: MAX_RESPONSE_SIZE,
+        max_attempts: 1,
+        timeout,
+        ..options
+    })
 }

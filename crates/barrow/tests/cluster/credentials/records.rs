@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use barrow_tls::create_client_config;
+use barrow_tls::{KeyExchange, create_client_config};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConnection, RootCertStore, StreamOwned, SupportedProtocolVersion, version};
@@ -19,7 +19,7 @@ fn connect_client(
 ) -> Result<StreamOwned<ClientConnection, TcpStream>> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(cluster.ca_certificate.as_ref().unwrap())?)?;
-    let config = create_client_config(roots, &[version]);
+    let config = create_client_config(roots, &[version], KeyExchange::Fast);
     let mut connection = ClientConnection::new(config, "localhost".try_into()?)?;
     let mut socket = TcpStream::connect(cluster.nodes[0].get_endpoint().get_address())?;
     socket.set_nodelay(true)?;

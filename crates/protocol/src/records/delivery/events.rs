@@ -1,6 +1,9 @@
 //! Events, and the rules that select them for a webhook.
 
+use std::borrow::Cow;
+
 use barrow_types::{ETag, Limit, NodeId, Timestamp, VersionId, mark_rare_branch};
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 
 /// The events that one key keeps for one webhook. Every swap transfers them, at about 100 bytes each.
@@ -87,10 +90,20 @@ pub struct NotificationRule {
 
 impl NotificationRule {
     pub fn selects_event(&self, key: &str, kind: EventKind) -> bool {
-        key.starts_with(self.prefix.as_deref().unwrap_or_default())
-            && key.ends_with(self.suffix.as_deref().unwrap_or_default())
+        let key = key.as_bytes();
+        matches_filter(self.prefix.as_deref(), |text| key.starts_with(text))
+            && matches_filter(self.suffix.as_deref(), |text| key.ends_with(text))
             && self.event_patterns.iter().any(|pattern| kind.matches_pattern(pattern))
     }
+}
+
+/// Amazon S3 requires a filter's `value` to be encoded like a form field, and MinIO takes it literally.
+/// A rule does not say which it means, so either reading selects a key.
+fn matches_filter(value: Option<&str>, is_match: impl Fn(&[u8]) -> bool) -> bool {
+    value.is_none_or(|value| {
+        is_match(value.as_bytes())
+            || is_match(&Cow::from(percent_decode_str(&value.replace('+', " "))))
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

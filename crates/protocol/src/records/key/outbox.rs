@@ -7,6 +7,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use barrow_types::{NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
 use crate::records::delivery::{
@@ -19,7 +20,7 @@ use crate::records::version::{Version, WritePolicy};
 const NUMBERS_PER_MILLISECOND: u64 = 1000;
 
 /// A queue of an outbox, with its target.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutboxQueue {
     Events(String, EventQueue),
     Copies(Destination, CopyQueue),
