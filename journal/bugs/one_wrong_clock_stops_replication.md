@@ -7,7 +7,8 @@
   write's expiry of 7 s is computed, was its own clock unless that was a minute off, but it judged the expiry by the
   median. A clock that was ahead thus also prolonged writes. hyper's cached `Date` moreover stands still after the clock
   has gone back.
-- **Fix.** Barrow sets `Date` itself, from the median. Only a node that differs from its peers by over a minute, and
+- **Fix.** Requests to a remote are signed by the median.
+  Barrow sets `Date` itself, from the median. Only a node that differs from its peers by over a minute, and
   that no client contradicts, keeps its own time there. Failed attempts are [delegated](../delegated-attempts.md).
 - **Cost.** One more comparison of the clocks for each response.
 - **Tests.** `date_header_ignores_a_small_error_of_one_clock` in the cluster tests.

@@ -197,6 +197,33 @@ def test_outage_of_a_webhook_and_a_crash_of_all_nodes_lose_no_event(settings, re
     }
 
 
+def test_reset_of_a_set_keeps_its_waiting_events(settings, unreliable):
+    with run_cluster("http", *settings, disks_per_node=8) as cluster:
+        s3, bucket = cluster.create_client(), "show-reset"
+        s3.create_bucket(Bucket=bucket)
+        put_rules(s3, bucket, create_rule("unreliable"))
+        unreliable.status, expected = 503, {}
+        for key in [f"{name}{index}" for name in ["kept", "deleted"] for index in range(8)]:
+            s3.put_object(Bucket=bucket, Key=key, Body=bytes(300_000))
+            expected[key] = ["ObjectCreated:Put"]
+        inspection = json.loads(cluster.run_admin("inspect", f"{bucket}/deleted0", "--json").stdout)
+        for key in [key for key in expected if key.startswith("deleted")]:
+            s3.delete_object(Bucket=bucket, Key=key)
+            expected[key].append("ObjectRemoved:Delete")
+        lost_set = inspection["set"]
+        with cluster.restart_all_nodes(inspection["disks"][:5]):
+            wait_until(lambda: cluster.run_admin("status").stdout.count(": blank") == 5)
+            wait_until(lambda: cluster.read_status()["sets"][1 - lost_set]["live_disk_count"] == 12)
+            reset = cluster.run_admin("reset-set", str(lost_set), "--accept-data-loss")
+            assert reset.returncode == 0, reset.stderr
+            unreliable.status = 200
+            records = unreliable.wait_for_records(bucket, sum(map(len, expected.values())))
+    events = {}
+    for record in records:
+        events.setdefault(record["s3"]["object"]["key"], []).append(record["eventName"])
+    assert events == expected
+
+
 def test_refused_events_delay_no_other_key(cluster, s3, bucket, unreliable):
     put_rules(s3, bucket, create_rule("unreliable"))
     # A webhook that is down gets one retry per second, so these keys would outlast the wait.

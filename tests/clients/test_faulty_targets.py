@@ -8,8 +8,11 @@ import signal
 import socket
 import ssl
 import subprocess
+import threading
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
+from datetime import UTC, datetime
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -185,6 +188,71 @@ def test_nodes_without_a_link_leave_their_copies_to_the_others(tmp_path):
             wait_until(replace(sites.first, endpoint=node["endpoint"]).has_reloaded)
         sites.source.put_object(Bucket=bucket, Key="small", Body=b"small")
         wait_until(lambda: get_status(sites.source, bucket, "small") == "COMPLETED")
+        upload_master(sites, bucket, tmp_path, 12)
+        sites.wait_until_copied()
+        assert sites.link.part_count == 12
+
+
+def test_window_shrinks_until_the_remote_cancels_no_body(sites):
+    bucket, key_count, capacity = create_replicated_bucket(sites), 24, 4
+    permits, failure_counts = threading.Semaphore(capacity), []
+    timeout = (400, b"<Error><Code>RequestTimeout</Code></Error>")
+
+    def cancel_overlapping_bodies(method, path):
+        """Like a narrow link, it fails every body that has shared it with too many others."""
+        if method != "PUT":
+            return None
+        failure_count, has_permit = len(failure_counts), permits.acquire(blocking=False)
+        failure_counts.extend([] if has_permit else [1])
+        time.sleep(1)
+        if has_permit:
+            permits.release()
+        return None if len(failure_counts) == failure_count else timeout
+
+    # All keys become due together, as after an outage.
+    with replace_responses(sites, lambda method, path: (403, b"")):
+        for index in range(key_count):
+            sites.source.put_object(Bucket=bucket, Key=str(index), Body=bytes(1 << 20))
+    with replace_responses(sites, cancel_overlapping_bodies):
+        sites.wait_until_copied()
+
+
+def test_repeated_page_of_versions_fails_the_attempt(sites):
+    bucket = create_replicated_bucket(sites)
+    sites.target.put_object(Bucket=bucket, Key="film")
+    entry = b"<DeleteMarker><Key>film</Key><VersionId>1</VersionId></DeleteMarker>"
+    page = b"<ListVersionsResult><IsTruncated>true</IsTruncated>%s</ListVersionsResult>" % entry
+
+    def create_response(method, path):
+        """The attempt after a failed write searches for its copy."""
+        return (200, page) if "versions" in path else method == "PUT" and (403, b"")
+
+    with replace_responses(sites, create_response):
+        sites.source.put_object(Bucket=bucket, Key="film", Body=b"master")
+        wait_for_status_text(sites, "the page after version 1 repeats")
+    sites.wait_until_copied()
+
+
+def test_retention_until_the_largest_date_is_verified(sites):
+    bucket = create_replicated_bucket(sites, ObjectLockEnabledForBucket=True)
+    sites.source.put_object(Bucket=bucket, Key="film")
+    retention = {"Mode": "GOVERNANCE", "RetainUntilDate": datetime.max.replace(tzinfo=UTC)}
+    sites.source.put_object_retention(Bucket=bucket, Key="film", Retention=retention)
+    sites.wait_until_copied()
+    assert sites.target.head_object(Bucket=bucket, Key="film")["ObjectLockMode"] == "GOVERNANCE"
+
+
+def test_version_with_a_lost_part_holds_back_no_later_one(tmp_path):
+    with run_sites(tmp_path) as sites:
+        bucket = create_replicated_bucket(sites)
+        with replace_responses(sites, lambda method, path: (503, b"")):
+            upload_master(sites, bucket, tmp_path, 3)
+            directory = Path(sites.first.description["config"]).parent
+            wait_until(lambda: len(list(directory.glob("**/*.shard"))) == 3 * 12)
+            for parent in {path.parent for path in directory.glob("**/*.shard")}:
+                sorted(parent.glob("*.shard"))[1].unlink()
+        sites.source.put_object(Bucket=bucket, Key="master", Body=b"intact")
+        wait_until(lambda: get_status(sites.source, bucket, "master") == "COMPLETED")
 
 
 @pytest.mark.skipif(not shutil.which("openssl"), reason="needs openssl")

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -38,7 +38,10 @@ pub struct Client {
     statistics: Arc<Mutex<Statistics>>,
     retry_quota: Option<Arc<RetryQuota>>,
     link: Option<Arc<Link>>,
+    clock: Arc<OnceLock<Clock>>,
 }
+
+pub type Clock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
 impl Client {
     pub fn new(options: ClientOptions) -> Result<Self> {
@@ -59,6 +62,7 @@ impl Client {
             statistics: Arc::default(),
             retry_quota: None,
             link: None,
+            clock: Arc::default(),
             options: Arc::new(options),
         })
     }
@@ -83,6 +87,15 @@ impl Client {
     /// Returns a clone whose bodies, with those of its own clones, share `bytes_per_second`.
     pub fn with_link_speed(&self, bytes_per_second: NonZeroU64) -> Self {
         Self { link: Some(Arc::new(Link::new(bytes_per_second))), ..self.clone() }
+    }
+
+    /// Makes this client and its clones sign by `clock` instead of the system's. Only the first call counts.
+    pub fn set_clock(&self, clock: Clock) {
+        _ = self.clock.set(clock);
+    }
+
+    pub(crate) fn read_clock(&self) -> SystemTime {
+        self.clock.get().map_or_else(SystemTime::now, |clock| clock())
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -159,10 +172,12 @@ impl Client {
         let options = &*self.options;
         let signals = Arc::new(BodySignals::default());
         let continue_timeout = request.expects_continue.then_some(options.continue_timeout);
-        let message = sign_request(request, &pool.endpoint, options).await?.map(|chunks| {
-            let (fault, link) = (request.body_fault.clone(), self.link.clone());
-            build_body(chunks, continue_timeout, fault, link, signals.clone())
-        });
+        let message = sign_request(request, &pool.endpoint, options, self.read_clock()).await?.map(
+            |chunks| {
+                let (fault, link) = (request.body_fault.clone(), self.link.clone());
+                build_body(chunks, continue_timeout, fault, link, signals.clone())
+            },
+        );
         self.send_message(pool, message, signals).await
     }
 

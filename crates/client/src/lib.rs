@@ -27,7 +27,7 @@ mod versions;
 pub use barrow_signature::Credentials;
 pub use barrow_tls::KeyExchange;
 pub use body::BodyFault;
-pub use client::{Client, Statistics};
+pub use client::{Client, Clock, Statistics};
 pub use connection::Endpoint;
 pub use content::{Content, Payload};
 pub use error::{Error, Result};

@@ -51,6 +51,7 @@ pub(crate) async fn sign_request(
     request: &Request,
     endpoint: &Endpoint,
     options: &ClientOptions,
+    now: SystemTime,
 ) -> Result<http::Request<Chunks>> {
     let mut builder = http::Request::builder().method(&request.method).uri(format_uri(request));
     for (name, value) in generate_headers(request, endpoint) {
@@ -63,7 +64,7 @@ pub(crate) async fn sign_request(
     }
     let mut message = builder.body(())?;
     let payload_hash = compute_payload_hash(request).await;
-    let time = request.signing_time.unwrap_or_else(SystemTime::now);
+    let time = request.signing_time.unwrap_or(now);
     let chunks = request.payload.clone().into_chunks(CHUNK_SIZE);
     let mode = request.payload_mode;
     let body: Chunks = if let Some(lifetime) = request.lifetime {

@@ -25,7 +25,8 @@ impl Client {
             request.with_header("content-length", length).with_payload_mode(PayloadMode::Unsigned);
         let (pool, signals) = (self.select_pool(&[]), Arc::<BodySignals>::default());
         let continue_timeout = request.expects_continue.then_some(self.options.continue_timeout);
-        let message = sign_request(&request, &pool.endpoint, &self.options).await?;
+        let message =
+            sign_request(&request, &pool.endpoint, &self.options, self.read_clock()).await?;
         let message =
             message.map(|_| build_streaming_body(chunks, continue_timeout, signals.clone()));
         self.send_message(pool, message, signals).await?.check_status().await?.read_to_end().await

@@ -40,15 +40,6 @@ const MAX_REFUSED_QUEUES: usize = 1024;
 /// Outlasts the timeout of a request and the pause before the next.
 const FAILURE_LIFETIME: Duration = Duration::from_mins(2);
 
-/// Errors can quote the response of a target, and go into logs and into the replies of status.
-const MAX_ERROR_LENGTH: usize = 2048;
-
-impl DeliveryError {
-    pub(crate) fn format_excerpt(&self) -> String {
-        self.to_string().chars().take(MAX_ERROR_LENGTH).collect()
-    }
-}
-
 /// The delivery role of one node.
 pub struct Delivery {
     pub(crate) gateway: Arc<Gateway>,
@@ -104,6 +95,12 @@ impl Delivery {
 
     /// Running queues use `targets` from their next attempt on.
     pub fn set_targets(&self, targets: Targets) {
+        for remote in targets.remotes.values() {
+            let gateway = self.gateway.clone();
+            let read_time =
+                move || gateway.cluster.peer_clocks.compare_clocks().median.to_system_time();
+            remote.client.set_clock(Arc::new(read_time));
+        }
         self.targets.send_replace(Arc::new(targets));
     }
 

@@ -2,6 +2,9 @@
 
 use barrow_protocol::StoreError;
 
+/// Errors can quote the response of a target, and go into logs and into the replies of status.
+const MAX_ERROR_LENGTH: usize = 2048;
+
 pub type TargetResult<T> = Result<T, TargetError>;
 pub(crate) type DeliveryResult<T> = Result<T, DeliveryError>;
 
@@ -47,8 +50,22 @@ impl DeliveryError {
     pub(crate) fn is_refusal(&self) -> bool {
         matches!(
             self,
-            Self::Target(TargetError::Refused(_) | TargetError::Outdated(_)) | Self::Mismatch(_)
+            Self::Target(TargetError::Refused(_) | TargetError::Outdated(_))
+                | Self::Mismatch(_)
+                | Self::Store(StoreError::ObjectLost { .. })
         )
+    }
+
+    /// A remote that cancels a slow body closes its connection, so its answer may not arrive.
+    pub(crate) fn may_be_congestion(&self) -> bool {
+        matches!(
+            self,
+            Self::Target(TargetError::Failed(_) | TargetError::Throttled(_)) | Self::Unsettled(_)
+        )
+    }
+
+    pub(crate) fn format_excerpt(&self) -> String {
+        self.to_string().chars().take(MAX_ERROR_LENGTH).collect()
     }
 
     /// A remote that refuses or throttles a write has not applied it.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use async_trait::async_trait;
 use barrow_config::matches_bucket_pattern;
@@ -31,6 +32,9 @@ pub trait Webhook: Send + Sync {
 /// The remote refuses a request that arrives after its `deadline`.
 #[async_trait]
 pub trait Remote: Send + Sync {
+    /// Makes the client sign by `clock` instead of this node's own, which may be wrong.
+    fn set_clock(&self, _clock: Arc<dyn Fn() -> SystemTime + Send + Sync>) {}
+
     async fn has_versioning(&self, bucket: &str) -> TargetResult<bool>;
 
     async fn has_object_lock(&self, bucket: &str) -> TargetResult<bool>;

@@ -138,6 +138,16 @@ impl Gateway {
         }
     }
 
+    /// Gives the successor `owner` the waiting events of `retired`, its record on the predecessor.
+    pub async fn import_events(
+        &self,
+        owner: &LocatedKey,
+        retired: &KeyRecord,
+    ) -> Result<(), StoreError> {
+        let generation = owner.set.generation;
+        owner.change_record_idempotently(|record| record.import_events(retired, generation)).await
+    }
+
     /// Returns an upload that has existed before the successor could serve. Any DeleteBucket thus
     /// finds the upload, and ends the import by changing the key.
     async fn begin_import(

@@ -26,7 +26,6 @@ pub struct Feature {
 }
 
 impl Feature {
-
     /// The marker of a drain's copy names the generation of its set.
     pub const COPY_GENERATIONS: Self = Self { first_version: 6 };
     /// The message that erases the old data of one set, on a disk of any set.

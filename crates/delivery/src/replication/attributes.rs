@@ -166,9 +166,11 @@ pub(super) fn find_binding_retention(object: &ObjectInfo, now: Timestamp) -> Opt
     object.attributes.lock.retention.filter(|retention| retention.until > now)
 }
 
-/// Some servers store whole seconds.
+/// Some servers store whole seconds. A stored date can be rounded up into the year 10000, which no
+/// request can express.
 fn ends_earlier(retention: Retention, other: Retention) -> bool {
-    retention.until.0 / 1000 < other.until.0 / 1000
+    const LAST_SECOND_OF_9999: u64 = 253_402_300_799;
+    retention.until.0 / 1000 < LAST_SECOND_OF_9999.min(other.until.0 / 1000)
 }
 
 pub(super) fn get_attribute_name(change: &AttributeChange) -> &'static str {

@@ -24,11 +24,13 @@ mod lookup;
 mod model;
 mod multipart;
 mod object;
+mod part_distribution;
 mod part_tasks;
 mod recovery;
 mod transfers;
 mod validation;
 mod verification;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;

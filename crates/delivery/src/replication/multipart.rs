@@ -1,18 +1,15 @@
 //! Sends a multipart object with its own part boundaries, so that the copy has its entity tag.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use barrow_hashing::combine_crc64s;
+use barrow_hashing::{combine_crc64s, derive_empty_part};
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{CopyPart, PartProgress};
+use barrow_protocol::messages::CopyPart;
 use barrow_protocol::records::{KeyRecord, RemoteUpload, Stamps, Version};
-use barrow_set_client::PartCheck;
+use barrow_protocol::reports::Availability;
 use barrow_types::{
-    ChecksumAlgorithm, Limit, NodeId, ObjectData, ObjectInfo, PartInfo, VersionId, mark_rare_branch,
+    ChecksumAlgorithm, ObjectData, ObjectInfo, PartInfo, VersionId, mark_rare_branch,
 };
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use super::QueueRun;
@@ -20,14 +17,6 @@ use super::lookup::CopyFinder;
 use crate::error::{DeliveryError, DeliveryResult, TargetError};
 use crate::targets::RemoteWrite;
 
-/// The parts of one object that are sent at a time. A link with a long round trip needs many.
-const MAX_PARTS_IN_FLIGHT: Limit<usize> = Limit::new(96, 2);
-/// The attempt ends once parts have failed on this many nodes, or on all.
-const MAX_FAILED_NODES: usize = 6;
-/// The longest pause before a part that the remote has throttled is sent again.
-const THROTTLE_DELAY: Duration = Duration::from_secs(2);
-/// The attempt ends after this many throttled parts in a row, so that status shows the cause.
-const MAX_THROTTLED_PARTS: usize = 2 * 64;
 /// The parts of a master can take hours, which must end soon after the deletion of its rules.
 const RULE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -124,10 +113,13 @@ impl QueueRun<'_> {
         let ObjectData::Sharded { manifest, .. } = object.data else {
             // A reset imports an empty object without its files.
             let reason = "the multipart object has no manifest".into();
-            return Err(StoreError::UnreadableRecord { reason });
+            let part = derive_empty_part(object).ok_or(StoreError::UnreadableRecord { reason })?;
+            return Ok(vec![describe_part(object, &[part], 0)]);
         };
         // A lost object fails here with that cause, before it takes the queue's remote upload.
-        drop(set.read_object(register, object, 0..object.size.min(1), PartCheck::CrcOnly).await?);
+        if set.check_availability(register, object).await == Availability::Lost {
+            return Err(StoreError::ObjectLost { set: set.id });
+        }
         let manifest =
             set.load_manifest(self.key.get_upload_ref(object.upload_id), manifest).await?;
         Ok((0..manifest.parts.len())
@@ -175,70 +167,6 @@ impl QueueRun<'_> {
         }
         self.upload = upload;
         Ok(())
-    }
-
-    /// Spreads the parts with the indexes `missing` over the nodes. The number in flight halves
-    /// whenever the remote throttles one, and grows by one with each that it stores.
-    async fn send_parts(
-        &self,
-        call: &CopyPart,
-        mut missing: VecDeque<usize>,
-    ) -> DeliveryResult<()> {
-        let (cluster, environment) =
-            (&self.delivery.gateway.cluster, &self.delivery.gateway.environment);
-        let mut nodes = VecDeque::from(cluster.list_present_nodes());
-        nodes.rotate_left(environment.generate_u64() as usize % nodes.len());
-        let (mut window, mut throttled_count) = (MAX_PARTS_IN_FLIGHT.get(), 0);
-        let (mut running, mut failed_nodes) = (FuturesUnordered::new(), BTreeSet::new());
-        loop {
-            while running.len() < window
-                && let Some(part_index) = missing.pop_front()
-            {
-                nodes.rotate_left(1);
-                let (node, call) = (nodes[0], CopyPart { part_index, ..call.clone() });
-                running.push(async move { (node, part_index, self.send_part(node, &call).await) });
-            }
-            let Some((node, part_index, result)) = running.next().await else { return Ok(()) };
-            let Err(error) = result else {
-                (window, throttled_count) = (MAX_PARTS_IN_FLIGHT.get().min(window + 1), 0);
-                continue;
-            };
-            missing.push_front(part_index);
-            if let TargetError::Throttled(_) = error {
-                (window, throttled_count) = (window.div_ceil(2), throttled_count + 1);
-            } else {
-                mark_rare_branch!("a part of a copy fails on one node");
-                failed_nodes.insert(node);
-                nodes.retain(|&other| other != node);
-            }
-            if nodes.is_empty()
-                || failed_nodes.len() >= MAX_FAILED_NODES
-                || throttled_count >= MAX_THROTTLED_PARTS
-            {
-                return Err(error.into());
-            }
-        }
-    }
-
-    async fn send_part(&self, node: NodeId, call: &CopyPart) -> Result<(), TargetError> {
-        let (cluster, environment) =
-            (&self.delivery.gateway.cluster, &self.delivery.gateway.environment);
-        let reason = loop {
-            match cluster.call_node(node, call).await {
-                Ok(PartProgress::Running) => {}
-                Ok(PartProgress::Stored) => return Ok(()),
-                Ok(PartProgress::Throttled) => {
-                    sleep(environment.generate_jitter(THROTTLE_DELAY)).await;
-                    return Err(TargetError::Throttled(
-                        "the remote keeps answering SlowDown".into(),
-                    ));
-                }
-                Ok(PartProgress::Failed { reason }) => break reason,
-                Err(error) => break error.to_string(),
-            }
-        };
-        let (number, name) = (call.part_index + 1, cluster.get_map().get_node(node).name.clone());
-        Err(TargetError::Failed(format!("part {number} on {name}: {reason}")))
     }
 }
 

@@ -149,12 +149,14 @@ impl QueueRun<'_> {
     ) -> DeliveryResult<()> {
         let node_count = self.delivery.gateway.cluster.list_present_nodes().len();
         // The remote compares the body with its MD5.
-        let (body, _permit) =
-            finder.remote.transfers.open_body(self.key, copy, 0..copy.size, node_count).await?;
-        let deadline = self.confirm_claim().await?;
-        let body = self.confirm_before_last_byte(body, copy.size, deadline);
-        let result = finder.get_client().put_object(&finder.key, copy, write, body, deadline).await;
-        result.map_err(DeliveryError::from_write)?;
+        let send = |body| async move {
+            let deadline = self.confirm_claim().await?;
+            let body = self.confirm_before_last_byte(body, copy.size, deadline);
+            let result =
+                finder.get_client().put_object(&finder.key, copy, write, body, deadline).await;
+            result.map_err(DeliveryError::from_write)
+        };
+        finder.remote.transfers.send_body(self.key, copy, 0..copy.size, node_count, send).await?;
         count_sent_bytes(self.destination, copy.size);
         Ok(())
     }

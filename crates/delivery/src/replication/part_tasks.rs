@@ -5,6 +5,7 @@ use std::sync::Arc;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{CopyPart, PartProgress};
 use barrow_protocol::records::Destination;
+use futures::TryFutureExt;
 
 use super::multipart::describe_part;
 use crate::dispatcher::Delivery;
@@ -44,9 +45,17 @@ impl Delivery {
         let (range, node_count) =
             (start..start + part.size, self.gateway.cluster.list_present_nodes().len());
         // The remote compares the body with the part's MD5.
-        let (body, _permit) =
-            finder.remote.transfers.open_body(&opened.key, &opened.info, range, node_count).await?;
-        finder.get_client().upload_part(&finder.key, &call.remote_upload_id, &part, body).await?;
+        let send = |body| {
+            finder
+                .get_client()
+                .upload_part(&finder.key, &call.remote_upload_id, &part, body)
+                .err_into()
+        };
+        finder
+            .remote
+            .transfers
+            .send_body(&opened.key, &opened.info, range, node_count, send)
+            .await?;
         count_sent_bytes(&call.destination, part.size);
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Gives pending successors their forwards and keys.
 
-use barrow_gateway::Gateway;
+use barrow_gateway::{Gateway, LocatedKey};
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{KeyRecord, ObjectName, Ownership, RETIREMENTS_REGISTER};
 use barrow_set_client::SetClient;
@@ -87,15 +87,55 @@ impl Import<'_> {
                 }
                 tracing::warn!(set = set.id.0, %first_key, "the reset omits keys for lack of space");
                 self.report.lock().first_omitted_keys.push((set.id, first_key.to_string()));
-                break;
+                return Ok(());
             }
             result?;
             if set.read_register::<Retirements>(RETIREMENTS_REGISTER).await?.is_complete(set.id) {
                 self.report.lock().preempted_sets.push(set.id);
-                break;
+                return Ok(());
+            }
+        }
+        // A deleted key can have events too, so these are listed separately.
+        let keys = Vec::from_iter(predecessor.disks.list_keys_with_events().await?);
+        predecessor.require_all_records()?;
+        for batch in keys.chunks(KEY_CONCURRENCY.get()) {
+            let imports = batch.iter().map(|key| self.import_events(set, predecessor, key));
+            match try_join_all(imports).await {
+                Err(RetirementError::Store(StoreError::StorageFull { .. })) if *may_omit_keys => {
+                    tracing::warn!(set = set.id.0, "the reset omits events for lack of space");
+                    break;
+                }
+                result => _ = result?,
             }
         }
         Ok(())
+    }
+
+    async fn import_events(
+        &self,
+        set: &SetClient,
+        predecessor: &Predecessor<'_>,
+        key: &ObjectKey,
+    ) -> Result<(), RetirementError> {
+        let record: KeyRecord = predecessor.read_record(RegisterId::for_key(key)).await?;
+        if record.has_pending_events()
+            && let Some(owner) = self.reclaim_key(set, key, &record).await?
+        {
+            self.gateway.import_events(&owner, &record).await?;
+        }
+        Ok(())
+    }
+
+    /// `record` is that of `key` on the predecessor of `set`.
+    async fn reclaim_key(
+        &self,
+        set: &SetClient,
+        key: &ObjectKey,
+        record: &KeyRecord,
+    ) -> Result<Option<LocatedKey>, StoreError> {
+        let home = self.gateway.get_home_set(RegisterId::for_key(key));
+        let is_home_lost = self.is_pending(home.id) && !record.is_contested();
+        self.gateway.reclaim_key(key, set, is_home_lost).await
     }
 
     async fn import_key(
@@ -109,9 +149,7 @@ impl Import<'_> {
         if versions.is_empty() {
             return Ok(());
         }
-        let home = self.gateway.get_home_set(RegisterId::for_key(key));
-        let is_home_lost = self.is_pending(home.id) && !record.is_contested();
-        let Some(owner) = self.gateway.reclaim_key(key, set, is_home_lost).await? else {
+        let Some(owner) = self.reclaim_key(set, key, &record).await? else {
             return Ok(());
         };
         for retired in versions {

@@ -11,8 +11,9 @@ use barrow_gateway::RecordDisk;
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{DiskScan, OldDisk, ScanClaims};
 use barrow_protocol::records::{
-    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, KeyRecord, NoncurrentView, RegisterRecord,
-    RetiredVersion, Version, VersionRecord, decode_record, format_version_key,
+    ALL_HISTORIES_SCOPE, ALL_OBJECTS_SCOPE, DeliveryTarget, IndexedQueue, KeyRecord,
+    NoncurrentView, OUTBOX_SCOPE, RegisterRecord, RetiredVersion, Version, VersionRecord,
+    decode_record, format_version_key,
 };
 use barrow_protocol::selection::Position;
 use barrow_set_client::{Cluster, SetClient};
@@ -75,6 +76,19 @@ impl<'a> OldSet<'a> {
             }
         }
         Ok(merge_scans(&scans))
+    }
+
+    /// Returns the keys for which any old disk has a queue of events.
+    pub async fn list_keys_with_events(&self) -> Result<BTreeSet<ObjectKey>, StoreError> {
+        let mut keys = BTreeSet::new();
+        for member in self.list_generations().into_iter().flatten() {
+            let rows = member.scan_index(OUTBOX_SCOPE.into()).await?;
+            let queues =
+                rows.iter().filter_map(|it| IndexedQueue::from_entry(&it.key, &it.summary));
+            let queues = queues.filter(|it| matches!(it.target, DeliveryTarget::Webhook(_)));
+            keys.extend(queues.map(|queue| queue.key));
+        }
+        Ok(keys)
     }
 
     /// Names the disks whose records the calls so far could not use.

@@ -1,13 +1,14 @@
 //! The requests of replication to any S3 endpoint, in path style.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use barrow_client::{
-    Client, Credentials, Error, Method, Request, Response, StatusCode, StreamingResponse, Upload,
+    Client, Clock, Credentials, Error, Method, Request, Response, StatusCode, StreamingResponse,
+    Upload,
 };
 use barrow_config::{RemoteConfig, Secret};
 use barrow_delivery::{
@@ -165,6 +166,10 @@ impl HttpRemote {
 
 #[async_trait]
 impl Remote for HttpRemote {
+    fn set_clock(&self, clock: Clock) {
+        self.client.set_clock(clock);
+    }
+
     async fn has_versioning(&self, bucket: &str) -> TargetResult<bool> {
         let request = Request::new(Method::GET, format!("/{bucket}")).with_query("versioning", "");
         let root = self.fetch_document("GetBucketVersioning", &request).await?;
@@ -207,6 +212,7 @@ impl Remote for HttpRemote {
 
     async fn list_versions(&self, key: &ObjectKey) -> TargetResult<Vec<ListedObject>> {
         let (mut versions, mut marker) = (Vec::new(), None::<String>);
+        let mut used_markers = BTreeSet::new();
         let is_key = |text: Option<&str>| {
             let parameter = format!("key={}", text.unwrap_or_default());
             decode_query(&parameter).next().is_some_and(|(_, value)| value == key.key.as_bytes())
@@ -218,6 +224,10 @@ impl Remote for HttpRemote {
                 .with_query("prefix", &key.key)
                 .with_query("max-keys", PAGE_LENGTHS[usize::from(marker.is_some())]);
             if let Some(id) = marker {
+                if !used_markers.insert(id.clone()) {
+                    let reason = format!("ListObjectVersions: the page after version {id} repeats");
+                    return Err(TargetError::Failed(reason));
+                }
                 request =
                     request.with_query("key-marker", &key.key).with_query("version-id-marker", id);
             }
@@ -532,6 +542,8 @@ fn convert_error(operation: &str, error: Error) -> TargetError {
         ("NoSuchUpload", _) => TargetError::NoSuchUpload,
         // An absent object fails `If-Match` with this code.
         ("PreconditionFailed" | "NoSuchKey", _) => TargetError::Outdated(message),
+        // A remote gives this to a body that arrives too slowly.
+        ("RequestTimeout", _) => TargetError::Throttled(message),
         (code, _) if code.starts_with("SlowDown") => TargetError::Throttled(message),
         (_, Some(status)) => convert_status(status, message),
         (_, None) => TargetError::Failed(message),

@@ -6,7 +6,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use barrow_types::{NodeId, Timestamp};
+use barrow_types::{NodeId, SetGeneration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::KeyRecord;
@@ -65,6 +65,25 @@ impl KeyRecord {
         let Some(queue) = self.optional.event_queues.get_mut(webhook) else { return };
         queue.events.retain(|event| event.sequencer > sequencer);
         self.optional.event_queues.retain(|_, queue| !queue.events.is_empty());
+    }
+
+    /// Takes the waiting events of `retired`, which is this key's record on the predecessor of a set with
+    /// `generation`. Like every step of a reset, it leaves a record alone that has changed since.
+    pub fn import_events(&mut self, retired: &Self, generation: SetGeneration) {
+        if self.has_changed_in(generation) || self.has_pending_events() {
+            return;
+        }
+        self.key.clone_from(&retired.key);
+        for (webhook, EventQueue { events, .. }) in &retired.optional.event_queues {
+            let queue = EventQueue { node: None, events: events.clone() };
+            self.optional.event_queues.insert(webhook.clone(), queue);
+        }
+        let last_number = &mut self.optional.last_outbox_number;
+        *last_number = retired.optional.last_outbox_number.max(*last_number);
+    }
+
+    pub fn has_pending_events(&self) -> bool {
+        !self.optional.event_queues.is_empty()
     }
 
     /// Returns whether this record has queued the event of a deletion that `previous` lacks.

@@ -1,0 +1,8 @@
+# An empty multipart object blocked its key after a reset
+
+- **Found by** a tester of replication, a model. Script: `reset_breaks_pending_copies`.
+- **Symptom.** It and its later versions stayed `PENDING`.
+- **Cause.** A reset imports it without a manifest.
+- **Fix.** The worker derives its one empty part, as GetObject does.
+- **Cost.** None.
+- **Tests.** Only the script.
