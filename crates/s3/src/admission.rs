@@ -15,7 +15,6 @@ use futures::FutureExt;
 use http::header::USER_AGENT;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::deadlines::REQUEST_TIMEOUT;
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::operation::Operation;
 use crate::pools::SHORT_QUEUE_TIMEOUT;
@@ -50,7 +49,8 @@ impl Request {
                 self.wait_for_revocations(deadline).await?;
             }
             ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads => {
-                self.wait_for_listing(|| self.refresh_revocations()).await?;
+                let refresh = self.wait_for_listing(|| self.refresh_revocations());
+                self.read_with_timeout(MIN_START_TIMEOUT, refresh).await?;
                 self.check_known_revocations()?;
             }
             _ => self.read_with_timeout(MIN_START_TIMEOUT, self.check_revocations()).await?,
@@ -107,10 +107,16 @@ impl Request {
         read: impl Fn() -> F,
     ) -> Result<T> {
         let retry = self.get_queue_deadline().min(self.arrival + SHORT_QUEUE_TIMEOUT);
-        let deadlines = OutageDeadlines { retry, cancellation: self.arrival + REQUEST_TIMEOUT };
+        // A large page may take long, so only a repetition is cancelled.
+        let cause = match self.run_unless_isolated(Box::pin(read())).await? {
+            Err(cause) if cause.is_transient() && Instant::now() < retry => cause,
+            result => return Ok(result?),
+        };
+        let deadlines = OutageDeadlines { retry, cancellation: retry };
         let reading =
             Box::pin(self.get_gateway().retry_during_outage("a listing", deadlines, None, read));
-        Ok(self.run_unless_isolated(reading).await??)
+        let result = self.run_unless_isolated(reading).await?;
+        Ok(result.map_err(|error| if error == StoreError::Timeout { cause } else { error })?)
     }
 
     /// Like [`Self::check_revocations`], but waits until `deadline` for a set that can answer.
