@@ -91,15 +91,13 @@ impl AdminHandler for AdminApi {
             Some(
                 GetNodeReport::NAME
                 | GetLayout::NAME
+                | GetSecretDigests::NAME
                 | GetTrafficHistory::NAME
                 | ChangeFaults::NAME,
             ) => QuorumRequirement::Probe,
-            Some(
-                GetClusterStatus::NAME
-                | CheckStop::NAME
-                | GetSecretDigests::NAME
-                | ListUploads::NAME,
-            ) => QuorumRequirement::Diagnostic,
+            Some(GetClusterStatus::NAME | CheckStop::NAME | ListUploads::NAME) => {
+                QuorumRequirement::Diagnostic
+            }
             Some(FormatCluster::NAME | ResetRequest::NAME) => QuorumRequirement::Recovery,
             _ => QuorumRequirement::Required,
         }
