@@ -133,8 +133,8 @@ mod tests {
         for times in [SSD, NETWORK_VOLUME, HIGH_LATENCY, HANGING] {
             let (mut detector, mut now) = (SeekDetector::default(), Instant::now());
             count_groups(&mut detector, &mut now, [times; 100]);
-            let group_count = count_groups(&mut detector, &mut now, [HARD_DISK; 200]);
-            assert!(group_count >= 140, "{group_count} groups after {times:?}");
+            let group_count = count_groups(&mut detector, &mut now, [HARD_DISK; 100]);
+            assert!(group_count >= 75, "{group_count} groups after {times:?}");
             detector.record_group_sync(times.0, times.1, now);
             assert!(detector.is_known_to_seek(), "one disturbed fsync has changed the verdict");
         }
