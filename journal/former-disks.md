@@ -45,7 +45,8 @@ After a failed rebuild, Complete reads those shards, so that it ends with `Inval
 
 The phase with moves destroyed at most one drive of a set, its refills took milliseconds, and its oracle saw only the
 members. The seeds from 3,000,000,000 pause repair, and count the different shards on every drive after each outage,
-unmount, drain or loss.
+unmount, drain or loss. The first 24 pass. With the forwarded reads removed, or with an unmounted disk taken for an empty one,
+the second seed fails. With former shards ignored for parts, the fourth does. Resets and full disks are not in this phase.
 
 ## Changed tests
 

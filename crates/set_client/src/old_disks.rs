@@ -3,6 +3,8 @@
 //! A disk that is searched is *readable*, *silent* or *given up*. A silent one may have any file of its
 //! member. One is given up if it has other contents, if its node was removed, or if an operator has
 //! drained it while it was silent. Its files still count whenever it answers.
+//!
+//! A member that expects hints counts like one with a silent disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +27,8 @@ use crate::error::CallError;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for a disk that is given up, which must not delay the error of a read beyond its limit.
 const GIVEN_UP_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for a member that this node believes failed.
+const FAILED_MEMBER_TIMEOUT: Duration = Duration::from_millis(200);
 /// An operator's command waits this long, because the disks may be saturated.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -150,10 +154,25 @@ impl SetClient {
         OldDiskSearch { found, silent, members }
     }
 
+    /// Returns the members that expect shards of `upload` from a gateway's memory, and has those sent first.
+    async fn find_hinted_members(&self, upload: UploadRef) -> MemberSet {
+        let failed = self.get_health().failed;
+        let ask_member = async |member: MemberIndex| {
+            let own = MemberSet::from_iter([member]);
+            let duration =
+                if failed.contains(member) { FAILED_MEMBER_TIMEOUT } else { REQUEST_TIMEOUT };
+            let reply = timeout(duration, self.expedite_hints(upload, own, Duration::MAX)).await;
+            reply.map_or(own, |(hinted, _)| hinted)
+        };
+        let replies = join_all(MemberSet::ALL.iter().map(ask_member)).await;
+        replies.into_iter().fold(MemberSet::EMPTY, |all, members| all | members)
+    }
+
     /// Returns what must be assumed without a search: a former disk may have any file.
-    pub(crate) fn assume_old_files(&self) -> OldFiles {
+    pub(crate) async fn assume_old_files(&self, upload: UploadRef) -> OldFiles {
         let members = self.get_members();
-        OldFiles { inventories: Vec::new(), silent: self.select_moved_members(), members }
+        let silent = self.select_moved_members() | self.find_hinted_members(upload).await;
+        OldFiles { inventories: Vec::new(), silent, members }
     }
 
     pub(crate) async fn list_former_files(&self, upload: UploadRef) -> OldFiles {
@@ -169,9 +188,10 @@ impl SetClient {
             let reply = self.call_node(disk.node, &ListOldFiles { disk: disk.clone(), upload });
             (disk.clone(), timeout(REQUEST_TIMEOUT, reply).await)
         };
+        let silent: MemberSet = search.silent.iter().map(|silent| silent.member).collect();
         let mut files = OldFiles {
             inventories: Vec::new(),
-            silent: search.silent.iter().map(|silent| silent.member).collect(),
+            silent: silent | self.find_hinted_members(upload).await,
             members: search.members.clone(),
         };
         let is_abandoned = |disk| search.members.membership.is_abandoned(disk);

@@ -32,7 +32,8 @@ impl Feature {
     pub const ERASURE_BY_SET: Self = Self { first_version: 6 };
     /// Versions have the stamps of replication, and its rules have epochs.
     pub const REPLICATION_STAMPS: Self = Self { first_version: 6 };
-    /// A move may have the cause [`Abandonment`](crate::MoveCause::Abandonment).
+    /// A move may have the cause [`Abandonment`](crate::MoveCause::Abandonment), and the shards on
+    /// former disks count for the parts of open uploads.
     pub const ABANDONED_DISKS: Self = Self { first_version: 6 };
     /// The call `AttemptDelivery`.
     pub const DELEGATED_DELIVERY: Self = Self { first_version: 6 };

@@ -37,7 +37,10 @@ impl Administration {
         let checks = sets.iter().filter_map(|set| {
             let is_stopping = |&member: &usize| stopping_nodes.contains(&set.get_disk(member).node);
             let stopping: MemberSet = (0..SET_SIZE).filter(is_stopping).collect();
-            (!stopping.is_empty()).then(|| check_set(set, &nodes, stopping, min_holders))
+            // A former disk serves the shards of objects with under 8 holders, which prevent any stop.
+            let mut former = (0..SET_SIZE).flat_map(|member| set.list_former_disks(member));
+            (!stopping.is_empty() || former.any(|disk| stopping_nodes.contains(&disk.node)))
+                .then(|| check_set(set, &nodes, stopping, min_holders))
         });
         let hint_checks = stopping_nodes.iter().map(|&node| self.describe_hint_backlog(node));
         let reasons = Vec::from_iter(join_all(hint_checks).await.into_iter().flatten());

@@ -8,7 +8,7 @@ use barrow_protocol::records::MoveRecord;
 use barrow_protocol::reports::{NodeStatus, SpareState};
 use barrow_set_client::Retry;
 use barrow_types::version::Feature;
-use barrow_types::{DiskId, MemberSet, MoveCause, MoveEpoch, NodeId, SetId};
+use barrow_types::{DiskId, MemberSet, MoveCause, MoveEpoch, NodeId, SetId, WRITE_QUORUM};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -117,8 +117,8 @@ impl Administration {
         }
     }
 
-    /// Describes the moves of `plan` that the mover would not make either, because their sources
-    /// still serve other nodes, or data needs them.
+    /// Describes the moves of `plan` whose sources must not be given up, because they still serve other
+    /// nodes, or an open upload needs them.
     async fn list_needed_sources(
         &self,
         survey: &Survey,
@@ -133,7 +133,9 @@ impl Administration {
             let own_name = &survey.map.get_node(self.cluster.node).name;
             return vec![format!("{own_name} cannot reach a node that other nodes reach")];
         }
-        let checks = survey.list_members().filter(has_moved).map(async |member| {
+        // Without a write quorum, no upload can be aborted until a member has moved.
+        let can_abort = |member: &&Member| survey.count_working_peers(member) >= WRITE_QUORUM;
+        let checks = survey.list_members().filter(has_moved).filter(can_abort).map(async |member| {
             let name = survey.map.get_disk_name(member.disk);
             (!self.are_parts_readable_without(member.role.set, survey.select_absent_members(member)).await).then(|| {
                 format!(

@@ -15,6 +15,7 @@ use barrow_protocol::envelope::NodeCall;
 use barrow_protocol::messages::SurveyNode;
 use barrow_protocol::records::PlannedMove;
 use barrow_protocol::reports::{DiskStatus, NodeStatus};
+use barrow_types::version::Feature;
 use barrow_types::{DiskId, MoveCause, MoveEpoch, SET_SIZE, mark_rare_branch};
 use futures::future::join_all;
 use metrics::gauge;
@@ -192,9 +193,9 @@ impl<'a> Pass<'a> {
             let is_dispensable = if member.serves_reads() {
                 self.administration.can_stop_members(set, leaving, self.nodes).await
             } else {
-                // A disk that returns gives a published object its shards back, but a part that needs
-                // it would count as lost from the move on.
-                self.administration.are_parts_readable_without(set, leaving).await
+                // Its shards still count after the move, except for the parts that a node of 0.5.0 judges.
+                self.administration.cluster.versions.has_feature(Feature::ABANDONED_DISKS)
+                    || self.administration.are_parts_readable_without(set, leaving).await
             };
             is_dispensable.then_some(member)
         };

@@ -9,6 +9,7 @@ use barrow_protocol::records::{MoveRecord, PlannedMove, SetRequest};
 use barrow_protocol::reports::{
     Departure, DrainStatus, Health, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
+use barrow_types::version::Feature;
 use barrow_types::{Membership, Move, MoveCause, READ_QUORUM, SetId, WRITE_QUORUM};
 use tokio::time::timeout;
 
@@ -79,6 +80,7 @@ impl Administration {
             true => plan_sets(&plan, unreserved).obstacle,
             false => Some(SetObstacle::SurveyIncomplete),
         });
+        let waits_for_parts = !self.cluster.versions.has_feature(Feature::ABANDONED_DISKS);
         MoveStatus {
             pending_set_count: record.set_request.set_count
                 + count_forming_sets(&record.membership, active_set_count),
@@ -89,7 +91,7 @@ impl Administration {
             spare_count: self.count_spares(survey),
             ready_spare_count: plan.list_free_spares().count(),
             reserved_spare_count: plan.count_reserved_spares(),
-            takeovers: list_takeovers(survey, sets),
+            takeovers: list_takeovers(survey, sets, waits_for_parts),
             drains: record.drains.values().map(|drain| describe_drain(survey, drain)).collect(),
             drained_nodes: drained_nodes.map(|node| map.get_node(node).name.clone()).collect(),
             departures: moves.filter_map(|entry| describe_departure(survey, entry)).collect(),
@@ -110,7 +112,7 @@ fn has_needed_donor(plan: &Plan, sets: &[SetStatus]) -> bool {
         .any(is_needed)
 }
 
-fn list_takeovers(survey: &Survey, sets: &[SetStatus]) -> Vec<Takeover> {
+fn list_takeovers(survey: &Survey, sets: &[SetStatus], waits_for_parts: bool) -> Vec<Takeover> {
     let is_writable = |set: &&SetId| {
         let members = survey.sets[set.0 as usize].iter();
         members.filter(|member| member.is_working()).count() >= WRITE_QUORUM
@@ -124,7 +126,7 @@ fn list_takeovers(survey: &Survey, sets: &[SetStatus]) -> Vec<Takeover> {
         let uploads = sets[member.role.set.0 as usize].uploads.by_live_holders;
         let has_unreadable_upload = uploads[..READ_QUORUM].iter().any(|&count| count > 0);
         let planned = planned.and_then(|planned| match can_decide {
-            true if has_unreadable_upload => Err(Obstacle::PartsNeeded),
+            true if waits_for_parts && has_unreadable_upload => Err(Obstacle::PartsNeeded),
             true => Ok(planned),
             false => Err(Obstacle::NoDecidingSet),
         });

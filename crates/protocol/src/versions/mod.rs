@@ -58,7 +58,7 @@ pub const PUT_OBJECT_COUNTER: u32 = MIN_REPLACEMENT_COUNTER - 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FormerShards {
     pub readable: MemberSet,
-    /// The members with a former disk that is silent, or that has discarded its shard.
+    /// The members with a former disk that is silent or has discarded its shard, and those that expect hints.
     pub possible: MemberSet,
 }
 

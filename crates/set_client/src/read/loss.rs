@@ -61,9 +61,9 @@ impl SetClient {
         register: RegisterId,
         object: &ObjectInfo,
     ) -> Availability {
-        let assumed = self.assume_old_files();
+        let assumed = self.assume_old_files(UploadRef { register, id: object.upload_id }).await;
         let availability = self.judge_object(register, object, &assumed).await;
-        if availability != Availability::Unavailable || assumed.select_silent(self).is_empty() {
+        if availability != Availability::Unavailable || self.select_moved_members().is_empty() {
             return availability;
         }
         let search = self.search_former_disks(MemberSet::ALL).await;

@@ -215,7 +215,10 @@ impl SetClient {
     ) -> Result<(Holders, Resolution), StoreError> {
         let mut inventories = self.read_inventories(upload, kind, wait).await?;
         let mut resolution = resolve_versions(&inventories.list_replies());
-        if resolution.lacks_holders() && !self.select_moved_members().is_empty() {
+        // Hints matter only for a part that would otherwise count as lost.
+        if !resolution.unreadable.is_empty()
+            || resolution.lacks_holders() && !self.select_moved_members().is_empty()
+        {
             let files = Box::pin(self.list_former_files(upload)).await;
             inventories = self.read_inventories(upload, kind, wait).await?;
             let silent = files.select_silent(self);

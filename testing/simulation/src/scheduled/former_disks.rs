@@ -7,17 +7,20 @@ use anyhow::{Context, Result, ensure};
 use barrow_gateway::CompleteRequest;
 use barrow_maintenance::{Administration, DrainSelection, LostObjectDeletion};
 use barrow_protocol::StoreError;
-use barrow_protocol::envelope::NodeCall;
-use barrow_protocol::messages::ListOldUploads;
+use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
+use barrow_protocol::messages::{ListOldUploads, OfferHints, WriteHint};
 use barrow_protocol::reports::Availability;
 use barrow_set_client::PartCheck;
-use barrow_types::{DiskId, MemberIndex, NodeId, SetId, UploadRef};
-use tokio::time::sleep;
+use barrow_types::{DiskId, MemberIndex, NodeId, READ_QUORUM, SetId, UploadRef};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use super::moves::wait_until_healthy;
-use super::{ONE_SET, drop_calls, run_test};
+use super::status::Upload;
+use super::{ONE_SET, delay_calls, drop_calls, run_test};
 use crate::checks::all_drives::UploadShards;
 use crate::checks::convergence::{StoredObject, check_convergence, wait_until_readable};
+use crate::client::Payload;
 use crate::lost_sets::operator::create_reset_request;
 use crate::operations::risks::list_objects_at_risk;
 use crate::operations::upload::{list_parts, upload_master};
@@ -99,6 +102,9 @@ fn master_stays_readable_and_is_repaired_after_all_its_members_have_moved() -> R
         for member in 0..12 {
             world.start_node(force_takeover(world, member).await?.node);
             wait_until_readable(workload, object.key, None).await?;
+        }
+        for &node in &world.nodes {
+            ensure!(!get_administration(world).check_stop(&[node], READ_QUORUM).await.can_stop);
         }
         // No node may keep the manifest in its cache.
         world.nodes.iter().for_each(|&node| world.restart_node(node));
@@ -233,6 +239,49 @@ fn delete_lost_keeps_what_salvage_can_restore_from_a_vacated_survivor() -> Resul
         let found = administration().find_salvage_sources(&[]).await?;
         let name = world.parameters.map.get_disk_name(source);
         ensure!(found.sources[0].locations.contains(&name), "{found:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn nothing_is_lost_while_hints_can_restore_it() -> Result<()> {
+    run_test(9, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0]);
+        let (set, gateway) = (&world.sets[0], world.get_endpoint(NodeId(0)).node.gateway.clone());
+        let members = Vec::from_iter((0..12).filter(|&member| set.get_node(member) != NodeId(0)));
+        let (absent, replaced) = (&members[..3], members[3..5].to_vec());
+        absent.iter().for_each(|&member| world.kill_node(set.get_node(member)));
+        let mut uploads = Vec::new();
+        for _ in 0..2 {
+            let upload = Upload::create(workload).await?;
+            let payload = Payload::generate_with_size(&world.random, 100_000);
+            uploads.push((upload.1, upload.send_part(1, payload).await?));
+        }
+        let [(published, part), (open, _)] = &uploads[..] else { unreachable!() };
+        gateway
+            .complete_upload(CompleteRequest::new(key.name.clone(), *published, vec![part.clone()]))
+            .await?;
+        let rule = drop_calls(world, |_, call| call.method == OfferHints::METHOD);
+        pause_repair(world);
+        absent.iter().for_each(|&member| world.start_node(set.get_node(member)));
+        replace_drives(world, replaced).await?;
+        let hint_sent = Arc::new(Notify::new());
+        let sender = hint_sent.clone();
+        delay_calls(world, move |_, call| {
+            let delay = (call.method == WriteHint::METHOD).then_some(Duration::from_secs(1));
+            delay.inspect(|_| sender.notify_one())
+        });
+        world.network.rules.remove_rule(rule);
+        timeout(SETTLING_TIME, hint_sent.notified()).await.context("no hint is sent")?;
+
+        let deletion = get_administration(world).delete_lost_object(&key.name, *published).await?;
+        ensure!(deletion == LostObjectDeletion::Unproven, "{deletion:?}");
+        let listing = gateway.list_parts(&key.name, *open).await;
+        ensure!(!listing.is_ok_and(|it| it.parts.is_empty()), "ListParts omits the part");
+        sleep(4 * SETTLING_TIME).await;
+        ensure!(gateway.list_parts(&key.name, *open).await?.parts.len() == 1);
+        let deletion = get_administration(world).delete_lost_object(&key.name, *published).await?;
+        ensure!(deletion == LostObjectDeletion::Readable, "{deletion:?}");
         Ok(())
     })
 }

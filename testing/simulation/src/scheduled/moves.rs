@@ -196,9 +196,9 @@ fn spare_takes_over_from_a_dead_node_although_the_first_mover_cannot_reach_anoth
     })
 }
 
-/// The part would count as lost once two of its 9 disks had been replaced by blank ones.
+/// The part must not count as lost once two of its 9 disks have been replaced by blank ones.
 #[test]
-fn disks_that_an_open_upload_needs_keep_their_members() -> Result<()> {
+fn open_upload_outlasts_the_takeover_from_disks_that_it_needs() -> Result<()> {
     [true, false].into_iter().try_for_each(fail_disks_that_an_upload_needs)
 }
 
@@ -212,9 +212,9 @@ fn fail_disks_that_an_upload_needs(fails_before_restart: bool) -> Result<()> {
         let id = abandon_upload(workload, key).await?.context("the upload failed")?;
         let parts = list_parts(workload, key, id).await.result?;
         ensure!(!parts.is_empty(), "the upload has no part");
+        let drives = Vec::from_iter((7..9).map(|member| world.sets[0].drives[member].clone()));
         let set_failure = |is_dead| {
-            let drives = world.sets[0].drives[7..9].iter();
-            drives.for_each(|drive| drive.change_faults(|faults| faults.is_dead = is_dead));
+            drives.iter().for_each(|drive| drive.change_faults(|faults| faults.is_dead = is_dead));
         };
         set_failure(fails_before_restart);
         // This discards the shards that the gateways have kept for the last 3 members.
@@ -226,7 +226,7 @@ fn fail_disks_that_an_upload_needs(fails_before_restart: bool) -> Result<()> {
         (9..12).for_each(|member| world.start_node(world.sets[0].get_node(member)));
         sleep(OUTAGE_DURATION).await;
         ensure!(list_parts(workload, key, id).await.result.is_err(), "the parts need no dead disk");
-        ensure!(world.get_membership().is_empty(), "{:?}", world.get_membership());
+        ensure!(world.get_membership().get_epoch() == 2, "{:?}", world.get_membership());
         set_failure(false);
         wait_until_healthy(workload).await?;
         ensure!(list_parts(workload, key, id).await.result?.len() == parts.len());

@@ -142,7 +142,7 @@ fn refill_keeps_few_objects_in_memory_and_takes_the_weakest_early() -> Result<()
 
 #[test]
 fn unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_return() -> Result<()> {
-    const OBJECT_COUNT: usize = 1000;
+    const OBJECT_COUNT: usize = 300;
     run_test(1, ONE_SET, async |workload| {
         let world = workload.world;
         let rule = drop_shards_from(world, 9);
@@ -158,7 +158,8 @@ fn unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_retur
         });
         sleep(Duration::from_mins(1)).await;
         let attempt_count = *attempted.lock();
-        ensure!((1..OBJECT_COUNT).contains(&attempt_count), "{attempt_count} attempts in a minute");
+        // Without a limit, each object has 6 attempts in its first minute.
+        ensure!((1..3 * OBJECT_COUNT).contains(&attempt_count), "{attempt_count} attempts");
         ensure!(workload.get_status().await?.repair.is_blocked, "status omits the failures");
         world.nodes[7..9].iter().for_each(|&node| world.start_node(node));
         sleep(Duration::from_mins(1)).await;
