@@ -4,7 +4,7 @@
 - **Symptom.** 4,000 lost objects took 2.1 cores without any client, and 12,000 took 5.5.
 - **Cause.** Each of 12 disks attempted each object at least every 30 s.
 - **Fix.** A round of repair gives up the objects with under 8 live holders once 64 more of them have failed than succeeded, and then pauses for
-  10 s. Waiting for an event instead would miss a former disk that returns, which only an attempt notices.
+  100 ms per failure, up to 10 s. A pause only after 64 failures still allowed 63 a second. Waiting for an event instead would miss a former disk that returns, which only an attempt notices.
 - **Cost.** Among thousands of lost objects, one that only former disks can restore may wait minutes for its turn. It is readable meanwhile. Status
   takes as long to give each object its error.
 - **Tests.** `unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_return` in `scheduled/repair_order.rs`.

@@ -32,6 +32,8 @@ const DEFERRAL_DELAY: Duration = Duration::from_secs(10);
 /// A round gives up the objects with under 8 live holders once this many more of those have failed than
 /// were repaired. Lost objects thus cost a bounded amount of work, however many there are.
 const MAX_FUTILE_ATTEMPT_COUNT: isize = 64;
+/// What each of those failures adds to the pause after its round.
+const FUTILE_ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(10);
 /// An object takes one permit for each `BYTES_PER_PERMIT` of shards, and at most a quarter of them. So
 /// many small objects share their register commits, and large ones are finished four at a time.
@@ -78,10 +80,10 @@ async fn run_rounds_in_turn(
             never = release_turn => never,
         };
         let pause = match task_count {
-            _ if round.is_futile() => MAX_IDLE_PAUSE,
-            0 => (started_at.elapsed() * SCAN_PAUSE_FACTOR).min(MAX_IDLE_PAUSE),
-            _ => Duration::ZERO,
+            0 => started_at.elapsed() * SCAN_PAUSE_FACTOR,
+            _ => FUTILE_ATTEMPT_PAUSE * round.futile_count.load(Relaxed).max(0) as u32,
         };
+        let pause = pause.min(MAX_IDLE_PAUSE);
         drop(round);
         sleep(pause.max(MIN_ROUND_INTERVAL.saturating_sub(started_at.elapsed()))).await;
     }

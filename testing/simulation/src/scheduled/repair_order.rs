@@ -158,12 +158,10 @@ fn unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_retur
         });
         sleep(Duration::from_mins(1)).await;
         let attempt_count = *attempted.lock();
-        // Without a limit, each object has 6 attempts in its first minute.
+        // Without a limit, each object has 4 attempts in its first minute.
         ensure!((1..3 * OBJECT_COUNT).contains(&attempt_count), "{attempt_count} attempts");
         ensure!(workload.get_status().await?.repair.is_blocked, "status omits the failures");
         world.nodes[7..9].iter().for_each(|&node| world.start_node(node));
-        sleep(Duration::from_mins(1)).await;
-        ensure!(workload.get_status().await?.health == Health::Healthy, "the repair is unfinished");
-        Ok(())
+        super::moves::wait_until_healthy(workload).await
     })
 }
