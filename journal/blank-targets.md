@@ -17,3 +17,35 @@ A target that never starts is itself replaced after the delay, and gets a spare 
 
 A member that waits keeps its spare from other sets in that pass. Without that, a set with 4 dead disks would get one of
 4 spares, and three sets with one dead disk each would get the others.
+
+Seconds from the fault until status exits with 0, with 12 nodes, 3 sets, 60 small objects and a delay of 3 s. Each figure
+is one run on a shared core, and the second column is an unoptimized build.
+
+| Fault | 0.5.0 | One at a time |
+|---|---|---|
+| 4 dead disks of one set | 7.4 | 10.9 |
+| A dead node with one disk of each set | 5.0 | 4.9 |
+
+No node of 60 disks was timed. The planner's test moves all its members in one pass, as before.
+
+## The source as the eighth peer
+
+One blank target and 4 losses still leave 7 peers. Every drain passes through that state.
+
+| Option | Problem |
+|---|---|
+| Copy the source's database before the commit | The source votes until the commit, so the copy misses changes |
+| Accept 7 peers if the other 4 members answer as blank | It needs no source, but does not help while those 4 are dead |
+| **Accept 7 peers and the fenced source** | One more message, and a copy of the whole database from one disk |
+
+The model check fails with a source that is not fenced, with the source of an earlier move, with a source that never
+caught up, and without a source. It counts an unfenced source as one of the 4 losses, as it did before.
+
+The move in the source's label is not enough for the fence, because a node can write that label while it still closes the
+disk. The state `vacated` follows both. The node also discards any read-only opening from before that state.
+
+A target that has served and was emptied later looks like a new one. Using its old source would be safe, since it is one
+of the 4 losses itself. But a set with 5 emptied disks would then recover or not, depending on a forgotten disk. So a
+target uses its source only if no peer knows a start of its epoch that it has forgotten, or if it still has the marker of
+a drain's copy. A blank database does not outlast a restart. So if the target of a takeover restarts during its
+catch-up, and 4 other disks are lost before it ends, the set still needs a reset.

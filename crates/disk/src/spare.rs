@@ -12,7 +12,7 @@ use crate::format::{
     LABEL_FILE, RETIRED_DIRECTORY, SPARE_MARKER_PREFIX, TEMPORARY_DIRECTORY, TOKEN_PREFIX,
     UPLOADS_DIRECTORY, is_root_name,
 };
-use crate::{DiskError, DiskIo, DiskResult, FileSystem, IoClass, Label, OpenMode, Space};
+use crate::{Disk, DiskError, DiskIo, DiskResult, FileSystem, IoClass, Label, OpenMode, Space};
 
 const ERASURE_SUFFIX: &str = "erasing";
 /// The root's directories that an erasure keeps. `retired/` belongs to `barrow admin erase-retired`.
@@ -172,6 +172,14 @@ impl DiskIo {
             step(file_system)
         })
         .await
+    }
+}
+
+impl Disk {
+    /// Returns whether the disk was the target of a drain's copy, and has not served since.
+    pub async fn has_spare_marker(&self) -> DiskResult<bool> {
+        self.run_job(IoClass::Metadata, |_, file_system| Ok(!list_markers(file_system)?.is_empty()))
+            .await
     }
 }
 

@@ -13,13 +13,16 @@ use barrow_placement::ClusterMap;
 use barrow_protocol::messages::{
     CheckOldDatabase, DiskScan, FindDisksOfAnyCluster, FindOldDisks, ListOldFiles, ListOldShards,
     ListOldUploads, OldDisk, OldVolume, ReadOldManifest, ReadOldRegisters, ReadOldShard,
-    ScanOldIndex,
+    ReadVacatedRegisters, ScanOldIndex,
 };
 use barrow_protocol::records::{RETIREMENTS_REGISTER, decode_record};
+use barrow_protocol::reports::SpareState;
 use barrow_protocol::selection::{Position, Selection};
 use barrow_replica::{NodeHandler, create_name_visitor, get_labelled_position};
 use barrow_types::encoding::Versioned;
-use barrow_types::{DiskId, Incarnation, Retirements, Role, SetGeneration, UploadRef};
+use barrow_types::{
+    DiskId, Incarnation, Limit, MoveEpoch, RegisterId, Retirements, Role, SetGeneration, UploadRef,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -32,6 +35,7 @@ use crate::node::Node;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A label that fails this many reads lies on a bad sector.
 const LABEL_ATTEMPT_COUNT: usize = 3;
+const REGISTER_PAGE_BYTES: Limit<usize> = Limit::new(256 << 10, 256);
 
 /// Whose disks a search accepts.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,13 +44,18 @@ enum Origin {
     AnyCluster,
 }
 
-type Opening = Arc<OnceCell<ReadOnlyDisk>>;
+#[derive(Default)]
+struct Opening {
+    disk: Arc<OnceCell<ReadOnlyDisk>>,
+    was_used: bool,
+    /// Whether it began while the disk's own opening could change the database, or recover it.
+    may_be_outdated: bool,
+}
 
 #[derive(Default)]
 pub struct OldDisks {
     mounted_volumes: Mutex<BTreeMap<String, Volume>>,
-    /// Each has a flag that says whether it was used recently.
-    openings: Mutex<BTreeMap<OldDisk, (Opening, bool)>>,
+    openings: Mutex<BTreeMap<OldDisk, Opening>>,
 }
 
 impl OldDisks {
@@ -58,12 +67,11 @@ impl OldDisks {
     /// Makes the next calls on `volume` independent of what earlier ones have read and failed to read.
     fn refresh_openings(&self, volume: &OldVolume) {
         let mut openings = self.openings.lock();
-        for (disk, (opening, _)) in openings.iter_mut().filter(|(disk, _)| disk.volume == *volume) {
-            if disk.directory.is_empty() && matches!(volume, OldVolume::Position(_)) {
-                // The disk's own opening may have changed the database, or been recovering it.
+        for (_, opening) in openings.iter_mut().filter(|(disk, _)| disk.volume == *volume) {
+            if opening.may_be_outdated {
                 *opening = Opening::default();
-            } else if let Some(opening) = opening.get() {
-                opening.reset_failure_count();
+            } else if let Some(disk) = opening.disk.get() {
+                disk.reset_failure_count();
             }
         }
     }
@@ -226,16 +234,33 @@ impl Node {
         }
     }
 
+    /// Returns the move that has vacated `disk`, once the disk is closed and its label has that move.
+    fn find_departure(&self, disk: &OldDisk) -> Option<MoveEpoch> {
+        let (&OldVolume::Position(index), "") = (&disk.volume, &*disk.directory) else {
+            return None;
+        };
+        let id = DiskId { node: self.cluster.node, index };
+        let is_vacated = self.find_disk(id).ok()?.get_spare_status()?.state == SpareState::Vacated;
+        self.cluster.get_membership().find_disk_move(id).filter(|_| is_vacated).map(|it| it.epoch)
+    }
+
     async fn open_old_disk(self: &Arc<Self>, disk: &OldDisk) -> DiskResult<ReadOnlyDisk> {
+        let may_change = disk.directory.is_empty()
+            && matches!(disk.volume, OldVolume::Position(_))
+            && self.find_departure(disk).is_none();
         let opening = {
             let mut openings = self.old_disks.openings.lock();
-            let (opening, is_used) = openings.entry(disk.clone()).or_insert_with(|| {
+            let opening = openings.entry(disk.clone()).or_insert_with(|| {
                 let closing = close_when_idle(Arc::downgrade(self), disk.clone());
                 self.cluster.environment.spawn_task(closing);
                 Default::default()
             });
-            *is_used = true;
-            opening.clone()
+            if opening.may_be_outdated && !may_change {
+                *opening = Opening::default();
+            }
+            opening.was_used = true;
+            opening.may_be_outdated = may_change;
+            opening.disk.clone()
         };
         let open =
             || async { Ok(ReadOnlyDisk::new(self.access_old_disk(disk).await?, &disk.directory)) };
@@ -248,8 +273,8 @@ async fn close_when_idle(node: Weak<Node>, disk: OldDisk) {
         sleep(IDLE_TIMEOUT).await;
         let Some(node) = node.upgrade() else { return };
         let mut openings = node.old_disks.openings.lock();
-        let (opening, is_used) = openings.get_mut(&disk).expect("only this task removes the entry");
-        if !std::mem::take(is_used) && Arc::strong_count(opening) == 1 {
+        let opening = openings.get_mut(&disk).expect("only this task removes the entry");
+        if !std::mem::take(&mut opening.was_used) && Arc::strong_count(&opening.disk) == 1 {
             openings.remove(&disk);
             return;
         }
@@ -299,6 +324,21 @@ impl NodeHandler<ReadOldRegisters> for Node {
             states.push(disk.read_register(id).await?);
         }
         Ok(states)
+    }
+}
+
+impl NodeHandler<ReadVacatedRegisters> for Node {
+    async fn handle_call(
+        self: &Arc<Self>,
+        ReadVacatedRegisters { disk, epoch, after }: ReadVacatedRegisters,
+    ) -> DiskResult<(StartVector, Vec<(RegisterId, AcceptorState)>)> {
+        if self.find_departure(&disk) != Some(epoch) {
+            return Err(DiskError::InvalidArgument("the disk may still vote".into()));
+        }
+        let disk = self.open_old_disk(&disk).await?;
+        let starts =
+            disk.read_starts().await?.ok_or(DiskError::NotServing(DiskState::CatchingUp))?;
+        Ok((starts, disk.read_register_page(after, REGISTER_PAGE_BYTES.get()).await?))
     }
 }
 

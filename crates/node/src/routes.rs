@@ -89,6 +89,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_node_call::<ScanOldIndex>();
     router.add_node_call::<CheckOldDatabase>();
     router.add_node_call::<ReadOldRegisters>();
+    router.add_node_call::<ReadVacatedRegisters>();
     router.add_node_call::<ListOldFiles>();
     router.add_node_call::<ReadOldManifest>();
     router.add_node_call::<ReadOldShard>();

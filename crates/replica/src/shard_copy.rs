@@ -146,7 +146,7 @@ pub struct ShardCopies {
 }
 
 impl Replica {
-    fn get_copier(&self) -> ShardCopier<'_> {
+    pub(crate) fn get_copier(&self) -> ShardCopier<'_> {
         let reads = &self.shard_copies.reads;
         ShardCopier { set: &self.set, member: self.member, disk: &self.disk, reads }
     }

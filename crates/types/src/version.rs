@@ -37,6 +37,8 @@ impl Feature {
     pub const ABANDONED_DISKS: Self = Self { first_version: 6 };
     /// The call `AttemptDelivery`.
     pub const DELEGATED_DELIVERY: Self = Self { first_version: 6 };
+    /// The blank target of a move may copy the registers of its source.
+    pub const SOURCE_AS_PEER: Self = Self { first_version: 6 };
 }
 
 /// What the nodes have agreed on. Every disk label stores it, and neither number ever falls.

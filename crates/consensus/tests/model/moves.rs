@@ -41,6 +41,23 @@ fn old_disk_is_one_of_the_tolerated_rollbacks() {
     scenario.check(&[(Weakening::OldDiskAdoptsEpoch, DURABILITY)]);
 }
 
+#[test]
+fn fenced_source_is_the_eighth_peer_of_its_target() {
+    let scenario = Scenario { rollback_count: 1, has_fences: true, ..Scenario::new(&[3]) };
+    scenario.check(&[(Weakening::UnfencedSource, DURABILITY), (Weakening::NoSource, DURABILITY)]);
+}
+
+#[test]
+fn only_the_source_of_the_latest_move_is_a_peer() {
+    let scenario = Scenario {
+        rollback_count: 1,
+        has_fences: true,
+        is_reduced: true,
+        ..Scenario::new(&[3, 3])
+    };
+    scenario.check(&[(Weakening::EarlierSource, DURABILITY), (Weakening::BlankSource, DURABILITY)]);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Weakening {
     /// The target takes the member's next start number, as a disk that was replaced in its bay does.
@@ -51,6 +68,14 @@ enum Weakening {
     NoCallerCheck,
     /// A disk stores the start of a target before its label has the move.
     StartBeforeLabel,
+    /// A target copies a source that may still vote.
+    UnfencedSource,
+    /// A target copies the source of an earlier move of its member.
+    EarlierSource,
+    /// A target copies a source that has never caught up.
+    BlankSource,
+    /// A target needs only 7 peers.
+    NoSource,
 }
 
 #[derive(Clone)]
@@ -58,12 +83,22 @@ struct Scenario {
     /// The group of each move, in the order of their epochs.
     moves: Vec<usize>,
     rollback_count: u8,
+    /// Whether old disks learn of their moves, and disks may also be emptied.
+    has_fences: bool,
+    /// Bounds the state space: only the first group is rolled back, and no old disk restarts.
+    is_reduced: bool,
     weakening: Option<Weakening>,
 }
 
 impl Scenario {
     fn new(moves: &[usize]) -> Self {
-        Self { moves: moves.to_vec(), rollback_count: 0, weakening: None }
+        Self {
+            moves: moves.to_vec(),
+            rollback_count: 0,
+            has_fences: false,
+            is_reduced: false,
+            weakening: None,
+        }
     }
 
     /// Each weakening must violate the property beside it.
@@ -100,6 +135,12 @@ struct Disks {
     is_start_confirmed: bool,
     /// The starts in their reply to the write.
     reply: Option<StartVector>,
+    /// Whether they are closed, with their own move in their labels.
+    is_fenced: bool,
+    /// Whether these blank disks have copied their source.
+    has_source: bool,
+    /// Whether they have lost their state, and have not caught up since.
+    is_lost: bool,
     /// Bounds the state space.
     has_restarted: bool,
 }
@@ -126,6 +167,14 @@ enum Action {
     },
     RollBack {
         index: usize,
+        is_emptied: bool,
+    },
+    Fence {
+        index: usize,
+    },
+    CopySource {
+        index: usize,
+        source: usize,
     },
 }
 
@@ -187,14 +236,18 @@ impl State {
         groups: u8,
         epoch: u32,
     ) -> Option<()> {
-        let Disks { group, epoch: own_epoch, is_blank, .. } = self.disks[index];
+        let Disks { group, epoch: own_epoch, is_blank, has_source, .. } = self.disks[index];
         let peer_groups = list_groups(groups).filter(|&peer| peer != group);
         let peers: Vec<_> = peer_groups.clone().map(|peer| self.find_disks(peer, epoch)).collect();
-        let is_usable =
-            |&peer: &usize| !self.disks[peer].is_blank && self.admits_caller(scenario, peer, epoch);
+        let is_usable = |&peer: &usize| {
+            let Disks { is_blank, is_fenced, .. } = self.disks[peer];
+            !is_blank && !is_fenced && self.admits_caller(scenario, peer, epoch)
+        };
         // The disks of one group are each other's peers, unless they are blank.
+        let has_data =
+            !is_blank || has_source || (own_epoch > 0 && scenario.has(Weakening::NoSource));
         let member_count =
-            count_members(peer_groups) + if is_blank { 0 } else { GROUP_SIZES[group] };
+            count_members(peer_groups) + if has_data { GROUP_SIZES[group] } else { 0 };
         (peers.iter().all(is_usable) && member_count >= READ_QUORUM).then_some(())?;
 
         let mut starts = self.disks[index].starts.clone();
@@ -215,16 +268,33 @@ impl State {
         disks.has_restarted = disks.is_serving;
         disks.is_start_confirmed = count_members(list_groups(groups)) >= WRITE_QUORUM;
         (disks.is_serving, disks.is_blank) = (true, false);
+        (disks.has_source, disks.is_lost) = (false, false);
         Some(())
     }
 
-    /// An old disk may be unaware of its move, and so counts like a disk that was rolled back.
-    fn count_losses(&self) -> usize {
-        let is_lost = |group: usize| {
-            let current = self.get_current(group);
-            !current.is_serving || current.epoch > 0
-        };
-        count_members((0..GROUP_COUNT).filter(|&group| is_lost(group)))
+    /// An old disk that is not fenced may be unaware of its move, and so counts like a disk that was
+    /// rolled back. A new target is no loss by itself.
+    fn is_lost(&self, group: usize) -> bool {
+        let current = self.get_current(group);
+        let is_unfenced =
+            |it: &Disks| it.group == group && it.epoch < current.epoch && !it.is_fenced;
+        current.is_lost || self.disks.iter().any(is_unfenced)
+    }
+
+    /// Returns whether the set tolerates the loss of `group` beside its other losses.
+    fn can_lose(&self, group: usize) -> bool {
+        count_members((0..GROUP_COUNT).filter(|&other| other == group || self.is_lost(other)))
+            <= TOLERATED_LOSS_COUNT
+    }
+
+    /// Returns whether the blank target at `index` may copy the disks at `source`.
+    fn is_source(&self, scenario: &Scenario, index: usize, source: usize) -> bool {
+        let (target, disks) = (&self.disks[index], &self.disks[source]);
+        (disks.group == target.group && disks.epoch < target.epoch)
+            && (disks.is_fenced || scenario.has(Weakening::UnfencedSource))
+            && (!disks.is_blank || scenario.has(Weakening::BlankSource))
+            && (source == self.find_disks(target.group, target.epoch - 1)
+                || scenario.has(Weakening::EarlierSource))
     }
 
     fn are_reads_current(&self, scenario: &Scenario) -> bool {
@@ -264,17 +334,17 @@ impl Model for Scenario {
         let latest_epoch = state.get_epoch();
         if let Some(&group) = self.moves.get(latest_epoch as usize)
             && state.count_current(|disks| disks.group != group && disks.is_serving) >= READ_QUORUM
-            && (state.rollback_count == 0
-                || state.count_losses() + GROUP_SIZES[group] <= TOLERATED_LOSS_COUNT)
+            && (state.rollback_count == 0 || state.can_lose(group))
         {
             actions.push(Action::CommitMove);
         }
-        for (index, disks) in state.disks.iter().enumerate() {
+        for (index, disks) in state.disks.iter().enumerate().filter(|(_, it)| !it.is_fenced) {
             if disks.is_serving && disks.is_start_confirmed && disks.reply.is_none() {
                 actions.push(Action::Write { index });
             }
             let is_old = state.find_disks(disks.group, latest_epoch) != index;
-            if !disks.is_serving || !disks.is_start_confirmed || (is_old && !disks.has_restarted) {
+            let may_restart = is_old && !disks.has_restarted && !self.is_reduced;
+            if !disks.is_serving || !disks.is_start_confirmed || may_restart {
                 // The node of an old disk may learn of the move before it has closed the disk.
                 for epoch in disks.label_epoch..=latest_epoch {
                     let quorums = list_read_quorums();
@@ -282,12 +352,22 @@ impl Model for Scenario {
                     actions.extend(quorums.map(|groups| Action::CatchUp { index, groups, epoch }));
                 }
             }
-            let added_count = if disks.epoch > 0 || is_old { 0 } else { GROUP_SIZES[disks.group] };
+            if self.has_fences && is_old {
+                actions.push(Action::Fence { index });
+            }
+            if self.has_fences && disks.is_blank && !disks.has_source {
+                let sources = (0..index).filter(|&source| state.is_source(self, index, source));
+                actions.extend(sources.map(|source| Action::CopySource { index, source }));
+            }
             if state.rollback_count < self.rollback_count
                 && disks.is_serving
-                && state.count_losses() + added_count <= TOLERATED_LOSS_COUNT
+                && state.can_lose(disks.group)
+                && (index == 0 || !self.is_reduced)
             {
-                actions.push(Action::RollBack { index });
+                actions.push(Action::RollBack { index, is_emptied: disks.epoch > 0 });
+                if self.has_fences && disks.epoch == 0 && !self.is_reduced {
+                    actions.push(Action::RollBack { index, is_emptied: true });
+                }
             }
         }
     }
@@ -312,10 +392,19 @@ impl Model for Scenario {
                 (!needs_write_quorum || member_count >= WRITE_QUORUM).then_some(())?;
                 state.catch_up(self, index, groups, epoch)?;
             }
-            Action::RollBack { index } => {
+            Action::Fence { index } => {
+                (state.disks[index].is_fenced, state.disks[index].is_serving) = (true, false);
+            }
+            Action::CopySource { index, source } => {
+                let Disks { has_write, starts, .. } = state.disks[source].clone();
+                state.store_starts(self, index, &starts);
+                state.disks[index].has_write |= has_write;
+                state.disks[index].has_source = true;
+            }
+            Action::RollBack { index, is_emptied } => {
                 let Disks { group, epoch, reply, has_restarted, .. } = state.disks[index].clone();
-                let (label_epoch, is_blank) = (epoch, epoch > 0);
-                let empty = Disks::default();
+                let (label_epoch, is_blank) = (epoch, is_emptied);
+                let empty = Disks { is_lost: true, ..Disks::default() };
                 state.disks[index] =
                     Disks { group, epoch, label_epoch, is_blank, reply, has_restarted, ..empty };
                 state.rollback_count += 1;

@@ -345,6 +345,24 @@ impl Database {
         })
     }
 
+    /// Reads a prefix of `ids`, which ends when the bodies reach `size_limit` bytes.
+    pub fn read_copies(
+        &self,
+        ids: impl IntoIterator<Item = RegisterId>,
+        size_limit: usize,
+    ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
+        let (mut copies, mut size) = (Vec::new(), 0);
+        for id in ids {
+            let state = self.read_register(id)?;
+            size += state.accepted.value.payload.body.len();
+            copies.push((id, state));
+            if size >= size_limit {
+                break;
+            }
+        }
+        Ok(copies)
+    }
+
     /// Runs `write` and makes its changes durable. Calls must not overlap.
     pub fn write_batch<T>(
         &self,

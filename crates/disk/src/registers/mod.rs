@@ -437,19 +437,7 @@ impl Registers {
         ids: Vec<RegisterId>,
         size_limit: usize,
     ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
-        let copies = self.run_read(move |database| {
-            let (mut copies, mut size) = (Vec::new(), 0);
-            for id in ids {
-                let state = database.read_register(id)?;
-                size += state.accepted.value.payload.body.len();
-                copies.push((id, state));
-                if size >= size_limit {
-                    break;
-                }
-            }
-            Ok(copies)
-        });
-        copies.await
+        self.run_read(move |database| database.read_copies(ids, size_limit)).await
     }
 
     pub async fn merge_copies(

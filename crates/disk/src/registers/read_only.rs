@@ -16,6 +16,7 @@ use crate::{DiskError, DiskResult, FileSystem, ReadOnlyDisk};
 
 /// After this many openings in a row have ended in an I/O error, the database lies on a bad sector.
 const MAX_FAILED_OPENINGS: usize = 3;
+const MAX_PAGE_LENGTH: usize = 1024;
 
 /// The database with its log replayed in memory. It is opened at its first use.
 pub(crate) struct ReadOnlyRegisters {
@@ -100,6 +101,23 @@ impl ReadOnlyDisk {
     pub async fn read_register(&self, id: RegisterId) -> DiskResult<AcceptorState> {
         self.access_registers(move |registers, file_system| {
             registers.access_database(file_system, |database| database.read_register(id))
+        })
+        .await
+    }
+
+    /// Returns the registers after `after`, until their bodies reach `size_limit` bytes. The result is
+    /// empty only if none follows.
+    pub async fn read_register_page(
+        &self,
+        after: Option<RegisterId>,
+        size_limit: usize,
+    ) -> DiskResult<Vec<(RegisterId, AcceptorState)>> {
+        let all_keys = [[0; 32]..=[u8::MAX; 32]];
+        self.access_registers(move |registers, file_system| {
+            registers.access_database(file_system, |database| {
+                let versions = database.list_versions(&all_keys, after, MAX_PAGE_LENGTH)?;
+                database.read_copies(versions.into_iter().map(|(id, _)| id), size_limit)
+            })
         })
         .await
     }

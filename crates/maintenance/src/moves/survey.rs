@@ -53,13 +53,13 @@ impl Member {
         self.status.as_ref().is_some_and(|disk| disk.has_recent_errors)
     }
 
-    /// A disk that catches up without errors needs only time, and a full one only space.
+    /// A disk that catches up without errors needs only time, and a full one only space, unless
+    /// it hangs.
     pub fn is_out_of_service(&self) -> bool {
         self.status.as_ref().is_none_or(|disk| {
             let is_catching_up = matches!(disk.state, DiskState::Blank | DiskState::CatchingUp)
-                && disk.error.is_none()
-                && !disk.is_stalled;
-            !disk.is_working() && !is_catching_up && !disk.is_full
+                && disk.error.is_none();
+            disk.is_stalled || !(disk.is_working() || is_catching_up || disk.is_full)
         })
     }
 

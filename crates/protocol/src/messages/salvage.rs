@@ -6,8 +6,8 @@ use std::time::Duration;
 use barrow_consensus::{AcceptorState, StartVector};
 use barrow_disk_types::{DiskResult, Inventory};
 use barrow_types::{
-    DiskId, Incarnation, ManifestHash, MemberIndex, NodeId, PartInfo, RegisterId, SetGeneration,
-    SetId, UploadRef,
+    DiskId, Incarnation, ManifestHash, MemberIndex, MoveEpoch, NodeId, PartInfo, RegisterId,
+    SetGeneration, SetId, UploadRef,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -106,6 +106,21 @@ impl NodeCall for ReadOldRegisters {
     const METHOD: &str = "salvage.read_registers";
     const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
     type Reply = DiskResult<Vec<AcceptorState>>;
+}
+
+/// Returns the starts of the source of the move `epoch`, and a page of its registers after `after`. An
+/// empty page is the last. Fails unless `disk` had caught up, and can never vote again.
+#[derive(Serialize, Deserialize)]
+pub struct ReadVacatedRegisters {
+    pub disk: OldDisk,
+    pub epoch: MoveEpoch,
+    pub after: Option<RegisterId>,
+}
+
+impl NodeCall for ReadVacatedRegisters {
+    const METHOD: &str = "moves.read_vacated_registers";
+    const TIMEOUT: Duration = OLD_DISK_TIMEOUT;
+    type Reply = DiskResult<(StartVector, Vec<(RegisterId, AcceptorState)>)>;
 }
 
 #[derive(Serialize, Deserialize)]

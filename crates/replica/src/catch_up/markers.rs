@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
-use barrow_protocol::messages::{ReadInventoryForCatchUp, ScanOpenUploads};
+use barrow_protocol::messages::{OldDisk, ReadInventoryForCatchUp, ScanOpenUploads};
 use barrow_protocol::records::ALL_UPLOADS_SCOPE;
 use barrow_protocol::selection::Position;
 use barrow_protocol::versions::{select_markers, select_refusals};
@@ -26,7 +26,7 @@ use super::{CatchUpError, Peers};
 use crate::index_scan::list_open_uploads;
 use crate::replica::Replica;
 
-const UPLOAD_CONCURRENCY: usize = 8;
+pub(super) const UPLOAD_CONCURRENCY: usize = 8;
 /// The uploads that are copied before the disk serves.
 const IMMEDIATE_UPLOAD_COUNT: Limit<usize> = Limit::new(64, 1);
 /// The disk serves after this long, even if it has not copied those. Under load or with high latency they
@@ -38,11 +38,19 @@ const DEFERRED_BATCH_SIZE: Limit<usize> = Limit::new(2048, 2);
 const ATTEMPTS_PER_UPLOAD: usize = 5;
 
 impl Replica {
-    pub(crate) async fn copy_markers(&self, peers: Peers) -> Result<(), CatchUpError> {
+    /// `source` is the member's former disk, if that replaces one of the `peers`.
+    pub(crate) async fn copy_markers(
+        &self,
+        peers: Peers,
+        source: Option<&OldDisk>,
+    ) -> Result<(), CatchUpError> {
         // One copy may hold a proposal that ends an upload but never commits, so an upload counts
         // as open if any copy has it open.
         let mut uploads = BTreeSet::from_iter(list_open_uploads(self.disk.get_registers()).await?);
         uploads.append(&mut self.list_peer_uploads(peers).await?);
+        if let Some(source) = source {
+            Box::pin(self.copy_source_votes(source, &uploads)).await?;
+        }
         let mut uploads = Vec::from_iter(uploads);
         // The nonce of a multipart upload starts with its creation time.
         uploads.sort_by_key(|upload| Reverse(upload.id.nonce));

@@ -11,12 +11,14 @@
 //! themselves, so 8 disks can start together. `anti_entropy` then repeats step 3 in the background.
 //! A full or read-only disk may be unable to finish, and then counts only in reads (`unwritable`).
 //! The target of a move takes the same steps, which also fence the member's old disk (`epochs`).
+//! That disk can replace its eighth peer (`source`).
 
 pub(crate) mod anti_entropy;
 mod epochs;
 pub(crate) mod handlers;
 mod identity;
 pub(crate) mod markers;
+mod source;
 pub(crate) mod transfer;
 mod unwritable;
 
@@ -26,7 +28,7 @@ use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, DiskState};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::{ExchangeStarts, PeerSummary, QUORUMS};
+use barrow_protocol::messages::{ExchangeStarts, OldDisk, PeerSummary, QUORUMS};
 use barrow_set_client::CallError;
 use barrow_types::{MemberIndex, MemberSet, READ_QUORUM, SET_SIZE, WRITE_QUORUM, mark_rare_branch};
 use futures::stream::FuturesUnordered;
@@ -34,6 +36,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::replica::Replica;
+use crate::shard_copy::CopyError;
 
 /// The peers that a disk must have merged before it counts toward a write quorum.
 const WRITE_PEER_COUNT: usize = WRITE_QUORUM - 1;
@@ -81,6 +84,7 @@ impl Replica {
         }
         let peers = Peers::for_replica(self);
         self.confirm_identity(peers).await?;
+        let (peers, source) = Box::pin(self.merge_source_if_needed(peers)).await?;
 
         let mut starts = registers.merge_starts(StartVector::default()).await?;
         let query = ExchangeStarts(StartVector::default());
@@ -88,7 +92,7 @@ impl Replica {
             starts.merge(&summary.starts);
         }
         self.prepare_for_starts(&starts).await?;
-        let result = self.store_peer_state(peers, starts.clone()).await;
+        let result = self.store_peer_state(peers, source.as_ref(), starts.clone()).await;
         if let Err(CatchUpError::LocalDisk(error)) = &result
             && error.is_write_refusal()
             && !self.disk.is_blank()
@@ -108,6 +112,7 @@ impl Replica {
     async fn store_peer_state(
         &self,
         peers: Peers,
+        source: Option<&OldDisk>,
         mut starts: StartVector,
     ) -> Result<(), CatchUpError> {
         let registers = self.disk.get_registers();
@@ -119,7 +124,7 @@ impl Replica {
         }
         registers.store_starts(starts.clone()).await?;
         let members = self.merge_peers(peers, starts).await?;
-        self.copy_markers(Peers { members, ..peers }).await?;
+        self.copy_markers(Peers { members, ..peers }, source).await?;
         // An accepted change erases the evidence that a record was copied, and needs a file check.
         if self.update_backlog(|it| it.was_checked.is_none()) {
             let was_checked = self.disk.clear_checked_flag().await?;
@@ -277,6 +282,8 @@ pub enum CatchUpError {
     Peers(#[from] StoreError),
     #[error(transparent)]
     LocalDisk(#[from] DiskError),
+    #[error(transparent)]
+    Source(#[from] CopyError),
     #[error(
         "another disk has replaced this one, which is from before release 0.4.0 and may predate a \
          reset; mount that one or an empty one here, and this one at another path to salvage it"

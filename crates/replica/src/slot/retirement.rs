@@ -94,6 +94,10 @@ impl<O: OpenMember> DiskSlot<O> {
         let disk = ReadOnlyDisk::new(self.get_io(), "");
         let stored: Option<Retirements> = match disk.read_register(RETIREMENTS_REGISTER).await {
             Err(DiskError::NotFound | DiskError::Corrupt(_)) => None,
+            // A blank database has no record yet, and is not from the first generation for that reason.
+            Ok(state) if state.accepted.value.payload.body.is_empty() => {
+                disk.read_starts().await?.map(|_| Retirements::default())
+            }
             state => decode_record(&state?.accepted.value.payload).ok(),
         };
         Ok(stored.map_or(SetGeneration::INVALID, |it| it.get_generation(set)))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use barrow_maintenance::DrainSelection;
 use barrow_protocol::envelope::{DiskCall, NodeCall, StreamCall};
 use barrow_protocol::messages::{
     ClaimShard, ListVersions, Propose, ReadRevocations, SurveyNode, WriteShard,
@@ -376,6 +377,58 @@ fn set_recovers_from_two_losses_just_after_a_takeover_from_three_failing_drives(
         failing_drives.iter().for_each(|drive| drive.change_faults(|it| it.is_dead = false));
         wait_until_healthy(workload).await?;
         check_convergence(workload).await.map(drop)
+    })
+}
+
+/// Returns once a drain has moved the member 3 to a target that is still blank, with the id of the
+/// rule that keeps it so.
+async fn drain_to_blank_target(workload: &Workload<'_>) -> Result<usize> {
+    let world = workload.world;
+    world.enable_spares(Duration::from_hours(1));
+    ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload has failed");
+    abandon_upload(workload, &workload.keys[0]).await?;
+    wait_until_healthy(workload).await?;
+    let rule = drop_calls(world, |_, call| call.method == ListVersions::METHOD);
+    let selection = &DrainSelection { disks: vec![world.sets[0].disks[3]], nodes: Vec::new() };
+    world.get_endpoint(NodeId(0)).node.administration.start_drains(selection).await?;
+    while world.get_membership().is_empty() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    Ok(rule)
+}
+
+#[test]
+fn set_recovers_from_four_losses_just_after_the_commit_of_a_drain() -> Result<()> {
+    // The second case restarts the target too.
+    for first_restarted_node in [8, 0] {
+        run_test(2, ONE_SET, async |workload| {
+            let (world, rule) = (workload.world, drain_to_blank_target(workload).await?);
+            world.sets[0].drives[8..].iter().for_each(|it| it.lose_state(Snapshot::new_empty()));
+            world.nodes[first_restarted_node..].iter().for_each(|&node| world.restart_node(node));
+            world.network.rules.remove_rule(rule);
+            wait_until_healthy(workload).await?;
+            check_convergence(workload).await?;
+            workload.check_replies()
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn salvage_misses_no_records_of_a_target_that_was_blank_at_the_reset() -> Result<()> {
+    run_test(2, ONE_SET, async |workload| {
+        let (world, rule) = (workload.world, drain_to_blank_target(workload).await?);
+        world.sets[0].drives[7..].iter().for_each(|it| it.lose_state(Snapshot::new_empty()));
+        world.nodes.iter().for_each(|&node| world.restart_node(node));
+        world.network.rules.remove_rule(rule);
+        sleep(SPARE_DELAY).await;
+        let node = world.get_endpoint(NodeId(0)).node.administration.clone();
+        node.reset_sets(&create_reset_request(world.sets[0].id)).await?;
+        let source = &node.find_salvage_sources(&[]).await?.sources[0];
+        let errors = node.list_salvage_entries(source, "", false).await?.errors;
+        ensure!(errors.is_empty(), "the salvage reports {errors:?}");
+        Ok(())
     })
 }
 

@@ -224,3 +224,26 @@ fn sets_move_in_parallel_and_a_member_that_waits_keeps_its_spare() {
         assert_eq!(sources, expected);
     }
 }
+
+#[test]
+fn full_disk_gets_a_spare_only_if_it_hangs() {
+    let mut fixture = Fixture::new(12, 1, None);
+    let disk = &mut fixture.nodes[5].disks[0];
+    (disk.is_full, disk.error) = (true, Some("the disk is full".into()));
+    assert_eq!(fixture.list_targets(), []);
+    fixture.nodes[5].disks[0].is_stalled = true;
+    assert_eq!(fixture.list_targets(), [Ok("node5/spare0".into())]);
+}
+
+#[test]
+fn all_members_of_a_dead_node_with_sixty_disks_move_in_one_pass() {
+    let mut fixture = Fixture::new(12, 60, None);
+    for (index, node) in fixture.nodes.iter_mut().enumerate() {
+        let spare = node.spares[0].clone();
+        let create_spare =
+            |number| SpareStatus { id: format!("node{index}/spare{number}"), ..spare.clone() };
+        node.spares = (0..7).map(create_spare).collect();
+    }
+    fixture.silence_node(0);
+    assert_eq!(fixture.commit_takeovers().len(), 60);
+}
