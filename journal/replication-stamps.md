@@ -42,14 +42,23 @@ because the first option above replaced them. `crates/delivery/src/replication/m
 failbacks. Its histories are drawn from seeds: the record's counters make nearly every state unique, which defeats an
 exhaustive search.
 
-It found one defect before any cluster ran. A noncurrent replica took the current copy of its origin for its own. If only
-the older of two replicas had a hold, a failback then never ended. Such a version now keeps its recorded copy.
+It found three defects that no test with clusters had shown:
+
+| Defect | Fix |
+|---|---|
+| A noncurrent replica took the current copy of its origin for its own. If only the older of two replicas had a hold, a failback never ended | Such a version keeps its recorded copy |
+| A repeat carried a pending hold or tags as part of a new version. The next site in a chain did not have to repeat that, and so sent no change | A worker updates the existing copy before it repeats one |
+| `compare` took a version that was restored before it had any rule for a restore of 0.5.0, and listed it below a newer object | That check applies only to replicas, and to rules without an epoch |
+
+The last two needed links that stay down during several operations. Random steps alone rarely let one worker lag so far.
 
 Its properties have these exceptions, each of which `docs/replication.md` states or `compare` lists:
 
 - With several writers, the current versions must agree only in a two-way layout without deletions. Otherwise `compare`
   must list the key, or the remote's own client must have written what is current there.
-- If both sites have restored a version, and the first had not sent that at the failover, the failback needs `--requeue`.
+- If the first site had not sent a restore at the failover, the failback needs `--requeue` if that version is a replica
+  there, or if the second site has restored one too.
+- MinIO ignores the condition of a delete marker, which can therefore hide an object that its client has just written.
 - A repeat that is in flight can return a version which its origin has just deleted.
 
 ## Costs

@@ -132,7 +132,10 @@ impl<'a> KeyComparison<'a> {
             return None;
         }
         // Release 0.5.0 has not raised the order of a restored version, and has not always copied it.
-        let is_unraised = self.is_current_restored && version.stamps.order == 0;
+        // This release has no reason to if the version was not replicated then, and has got its rules later.
+        let is_unraised = self.is_current_restored
+            && version.stamps.order == 0
+            && (version.has_arrived() || self.epoch == 0);
         let (order, is_wrong) = match &remote.current {
             Some(RemoteEntry::Object(current)) if current.is_copy_of(version) => return None,
             Some(RemoteEntry::Object(current)) => {
@@ -142,17 +145,18 @@ impl<'a> KeyComparison<'a> {
                     (Some(_), None) => may_be_known,
                     (None, _) => may_be_known && is_unraised && remote.site.is_some(),
                 };
-                let is_older_here = (current.source_id.is_some() || remote.site.is_some())
+                // The restore of the remote's own version may have been pending at a failover.
+                let is_unrestored = remote.site.is_some() && current.stamps.order == 0;
+                let is_older_here = (current.source_id.is_some() || is_unrestored)
                     && self.versions.iter().any(|it| current.is_copy_of(it));
                 (current.get_order(), is_deleted_here || is_older_here)
             }
             _ if version.object.is_none() => return None,
             Some(RemoteEntry::Marker { stamps, .. }) if stamps.order != 0 => {
                 let is_from_here = stamps.origin == Some(head.site);
-                let is_from_client = stamps.order > self.epoch
-                    && !head.has_origin_at(remote)
-                    && (!version.has_arrived() || stamps.created == 0);
-                (stamps.order, is_from_here || is_from_client)
+                let is_from_client =
+                    stamps.order > self.epoch && (!version.has_arrived() || stamps.created == 0);
+                (stamps.order, (is_from_here || is_from_client) && !head.has_origin_at(remote))
             }
             _ => (
                 version.get_order(),

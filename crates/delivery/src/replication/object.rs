@@ -50,8 +50,19 @@ impl QueueRun<'_> {
                 Step::RepeatCopy => !has_sent && self.is_head(version).await?,
                 Step::VerifyCopy => false,
             };
-            if let Some(copy) = copy.filter(|_| !needs_copy) {
-                return self.finish_copy(finder, entry, (&remote, &copy), has_sent).await;
+            match copy {
+                Some(copy) if !needs_copy => {
+                    return self.finish_copy(finder, entry, (&remote, &copy), has_sent).await;
+                }
+                // The remote sends on only the changes of a copy, and may not have to repeat it itself.
+                // A change that it refuses can still arrive with the repeat.
+                Some(copy) => {
+                    match self.verify_copy(finder, entry, (&remote, &copy), false).await {
+                        Err(error) if !error.is_refusal() => return Err(error),
+                        _ => {}
+                    }
+                }
+                None => {}
             }
             // Without versioning, the write would destroy the current object.
             finder.check_versioning(Some(&remote)).await?;

@@ -136,11 +136,14 @@ fn two_way_keeps_its_promises() {
 #[test]
 fn three_sites_keep_their_promises() {
     let links = &[(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
+    let to_minio = Scenario { kinds: &[Barrow, Barrow, Minio], has_equal_objects: false, ..CHAIN };
     let mesh = Scenario { links, max_operation_count: 6, ..TRIANGLE };
     check_scenarios(&[
         CHAIN,
-        Scenario { kinds: &[Barrow, Barrow, Minio], has_equal_objects: false, ..CHAIN },
+        to_minio,
+        Scenario { operations: &[&[Put, Delete, Tag], &[], &[]], ..to_minio },
         TRIANGLE,
+        Scenario { operations: &[WRITES, &[], &[]], ..TRIANGLE },
         mesh,
         Scenario { operations: &[LOCKS, CHANGES, CHANGES], ..mesh },
     ]);
@@ -170,8 +173,10 @@ fn upgrade_in_any_order_keeps_its_promises() {
             route_count: 2,
             ..base
         },
+        Scenario { operations: &[&[Put, Hold, Release, Upgrade], &[Upgrade]], ..base },
         Scenario {
-            operations: &[&[Put, AddMarker, Hold, Release, Tag, Upgrade], &[Upgrade]],
+            kinds: &[Barrow, BeforeUpgrade],
+            operations: &[&[Put, Hold, Release, Tag], &[Upgrade]],
             ..base
         },
         Scenario {

@@ -124,9 +124,10 @@ impl World<'_> {
                 "a version is duplicated without a cause",
             )?;
         }
+        // MinIO ignores the condition of a delete marker.
         if let Some(covered) =
             previous.last().filter(|it| !it.has_arrived()).and_then(find_write_time)
-            && (is_repeat || write_time.is_none())
+            && (is_repeat || (write_time.is_none() && self.sites[target].kind != SiteKind::Minio))
             && !self.has_clock_errors
             && self.has_stamps(source, source)
         {
@@ -277,13 +278,25 @@ impl World<'_> {
             let is_right = newest.is_none_or(|it| find_write_time(it) == self.find_current(target));
             return require(!is_checked || is_right, "an older copy is current above a newer one");
         }
+        let is_two_way = self.scenario.links.contains(&(target, source));
         let is_listed = self.has_differences(source, target);
         let (expected, actual) = (self.find_current(source), self.find_current(target));
         let is_upgraded = self.scenario.kinds.contains(&SiteKind::BeforeUpgrade);
         if expected == actual {
             // The last change before a deletion may have reached only one of two other sites.
             let has_one_client = self.events.iter().all(|event| event.site == 0)
-                && (source == 0 || self.list_events(&[Delete, Expire]).next().is_none());
+                && (source == 0
+                    || self.scenario.route_count == 1
+                    || self.list_events(&[Delete, Expire]).next().is_none());
+            // The older of two versions of one origin gets no later change, which its copy may have got.
+            let is_newest = |version: &Version| {
+                find_write_time(version)
+                    .is_none_or(|time| self.list_copies(source, time).last() == Some(version))
+            };
+            let findings = self.list_findings(source, target);
+            let is_listed = findings.iter().any(|(version, finding)| {
+                matches!(finding, Finding::Difference(..)) && is_newest(version)
+            });
             return require(
                 !is_listed || !has_one_client || is_upgraded,
                 "compare lists equal sites",
@@ -301,10 +314,11 @@ impl World<'_> {
             return Ok(());
         }
         require(
-            is_listed || is_remote_change,
+            is_listed
+                || is_remote_change
+                || (is_upgraded && is_two_way && self.has_differences(target, source)),
             "another version is current at the remote, and compare exits with 0",
         )?;
-        let is_two_way = self.scenario.links.contains(&(target, source));
         let has_only_writes = self.list_events(&[PutExcluded, Delete, Expire]).next().is_none()
             && (self.copies_markers || self.list_events(&[AddMarker]).next().is_none());
         let must_agree = has_one_writer || (is_two_way && has_only_writes);
@@ -313,9 +327,11 @@ impl World<'_> {
 
     /// Step 3 of the failback must end, with everything that the second site has.
     pub fn check_failback(&mut self, is_new_site: bool) -> Result<(), Violation> {
-        // If both sites have restored a version, and the first has not sent that, an operator must decide.
+        // If the first site has not sent a restore, an operator must decide whether that counts, unless the
+        // restored version is its own and the second site has restored none.
         let has_deleted = |site| self.list_events(&[Delete]).any(|it| it.site == site);
-        if has_deleted(0) && has_deleted(1) && self.has_differences(1, 0) {
+        let is_replica = self.sites[0].record.copy_current().is_some_and(|it| it.has_arrived());
+        if has_deleted(0) && (has_deleted(1) || is_replica) && self.has_differences(1, 0) {
             self.run_operation(1, Requeue)?;
             self.drain_workers()?;
         }
@@ -331,7 +347,9 @@ impl World<'_> {
             )?;
         }
         // A change that was pending at the failover can stay on top, unless the second site has a later one.
-        let last = self.list_events(&[Put, PutExcluded, AddMarker, Delete]).next_back();
+        let operations = &[Put, PutExcluded, AddMarker, Delete, FailBack];
+        let last =
+            self.list_events(operations).rfind(|it| (it.site, it.operation) != (1, FailBack));
         let is_written_there = last.is_some_and(|it| it.site == 1 && it.operation != Delete);
         let is_in_sync = is_new_site || self.list_events(ORDER_OPERATIONS).all(|it| it.site == 1);
         let must_agree = !versions.is_empty() && (is_written_there || is_in_sync);

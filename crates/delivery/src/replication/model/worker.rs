@@ -17,7 +17,7 @@ const LOCK_TIME: Timestamp = Timestamp(0);
 pub enum Task {
     Observe { version: Version, has_sent: bool },
     Write { version: Version, object: Option<Box<ObjectInfo>>, observed: Box<RemoteKey> },
-    Change { version: Version, remote_id: String, changes: Vec<AttributeChange>, is_current: bool },
+    Change { remote_id: String, change: AttributeChange, next: Box<Task> },
     Record { version: Version, outcome: CopyOutcome, is_current: bool },
     Finish(CopyQueue),
 }
@@ -96,18 +96,15 @@ impl Worker {
                     false => Task::Observe { version, has_sent },
                 })
             }
-            Some(Task::Change { version, remote_id, mut changes, is_current }) => {
-                if let Some(copy) = remote.find_version(&remote_id) {
-                    let id = copy.label.get_unique_id();
-                    remote.change_attributes(id, &changes.remove(0), ChangeSource::Replication);
-                    let outcome = CopyOutcome::Verified { remote_id: Some(remote_id.clone()) };
-                    Some(match changes.is_empty() {
-                        true => Task::Record { version, outcome, is_current },
-                        false => Task::Change { version, remote_id, changes, is_current },
-                    })
-                } else {
-                    None
-                }
+            Some(Task::Change { remote_id, change, next }) => {
+                remote.find_version(&remote_id).map(|copy| {
+                    remote.change_attributes(
+                        copy.label.get_unique_id(),
+                        &change,
+                        ChangeSource::Replication,
+                    );
+                    *next
+                })
             }
             Some(Task::Record { version, outcome, is_current }) => {
                 let result = CopyResult {
@@ -199,13 +196,14 @@ impl Worker {
             }
             Step::VerifyCopy => false,
         };
-        let Some(copy) = copy.filter(|_| !needs_copy) else {
+        let create_write = |version: Version| {
             let object = version
                 .object
                 .as_ref()
                 .map(|it| describe_copy(&version, it, &key, LOCK_TIME).into());
-            return Task::Write { version, object, observed: key.into() };
+            Task::Write { version, object, observed: key.clone().into() }
         };
+        let Some(copy) = copy else { return create_write(version) };
         let (work, versions) = (entry.get_work(), site.list_versions());
         let observed = observe_copy(remote, &key, &copy, entry.needs_tags(&copy, work, has_sent));
         let mut plan = entry.plan_attributes(&[], &observed, work, has_sent).unwrap();
@@ -215,11 +213,19 @@ impl Worker {
         let AttributePlan { changes, is_hold_released } = plan;
         let (is_current, remote_id) = (key.find_object() == Some(&copy), copy.id);
         let outcome = match is_hold_released {
-            true => CopyOutcome::HoldReleased { remote_id },
-            false if changes.is_empty() => CopyOutcome::Verified { remote_id: Some(remote_id) },
-            false => return Task::Change { version, remote_id, changes, is_current },
+            true => CopyOutcome::HoldReleased { remote_id: remote_id.clone() },
+            false => CopyOutcome::Verified { remote_id: Some(remote_id.clone()) },
         };
-        Task::Record { version, outcome, is_current }
+        let next = match needs_copy {
+            true => create_write(version),
+            false => Task::Record { version, outcome, is_current },
+        };
+        let add_change = |next, change| Task::Change {
+            remote_id: remote_id.clone(),
+            change,
+            next: Box::new(next),
+        };
+        changes.into_iter().rev().filter(|_| !is_hold_released).fold(next, add_change)
     }
 }
 

@@ -42,6 +42,8 @@ pub struct World<'a> {
     pub has_clock_errors: bool,
     pub events: Vec<Event>,
     pub trace: Vec<String>,
+    /// Its worker takes no step while the clients work.
+    broken_link: Option<(usize, usize)>,
     random: Rng,
     clock_errors: Vec<u64>,
     time: u64,
@@ -59,6 +61,7 @@ impl<'a> World<'a> {
             has_clock_errors: scenario.has_clock_errors && random.bool(),
             events: Vec::new(),
             trace: Vec::new(),
+            broken_link: None,
             random,
             clock_errors: vec![0; scenario.kinds.len()],
             time: 0,
@@ -97,6 +100,7 @@ impl<'a> World<'a> {
         let is_new_site = self.random.bool();
         if is_new_site {
             self.trace.push("new-site".into());
+            self.events.retain(|event| (event.site, event.operation) != (0, Operation::Hold));
             self.sites[0] = Site::new(SiteId(self.time + 10), SiteKind::Barrow);
         }
         self.sites[0].put_rule(1, None);
@@ -157,6 +161,10 @@ impl<'a> World<'a> {
             let index = writer.unwrap_or_else(|| self.random.usize(0..self.sites.len()));
             let index = if self.scenario.operations[index].is_empty() { 0 } else { index };
             let operation = *self.random.choice(self.scenario.operations[index]).unwrap();
+            if self.random.u8(0..4) == 0 {
+                let link = self.random.choice(self.scenario.links).copied();
+                self.broken_link = link.filter(|_| self.broken_link.is_none());
+            }
             self.run_operation(index, operation)?;
             for _ in 0..self.random.usize(0..=max_step_count) {
                 if !self.run_worker_step(true)? {
@@ -164,6 +172,7 @@ impl<'a> World<'a> {
                 }
             }
         }
+        self.broken_link = None;
         // A rule that is absent or omits the existing versions promises too little to check.
         for (source, target) in Vec::from_iter(self.workers.keys().copied()) {
             if self.scenario.links.contains(&(source, target)) {
@@ -318,6 +327,7 @@ impl<'a> World<'a> {
     /// Returns false if every worker is idle.
     fn run_worker_step(&mut self, may_crash: bool) -> Result<bool, Violation> {
         let mut links = Vec::from_iter(self.workers.keys().copied());
+        links.retain(|&link| Some(link) != self.broken_link);
         let first = self.random.usize(0..links.len().max(1));
         links.rotate_left(first);
         for (source, target) in links {
