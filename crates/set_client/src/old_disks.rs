@@ -25,11 +25,11 @@ use crate::error::CallError;
 
 /// A request waits this long for each answer of a former disk.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// The wait for a disk that is given up, which must not delay the error of a read beyond its limit.
+/// A request's wait for a disk that is given up, which must not delay the error of a read beyond its limit.
 const GIVEN_UP_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for a member that this node believes failed.
 const FAILED_MEMBER_TIMEOUT: Duration = Duration::from_millis(200);
-/// An operator's command waits this long, because the disks may be saturated.
+/// An operator's command waits this long for any disk, because it may delete what a slow one could restore.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -114,7 +114,8 @@ impl SetClient {
             disks.into_iter().map(move |disk| (disk, Some(member)))
         };
         let disks = Vec::from_iter(selected.iter().flat_map(list_disks));
-        let mut search = self.search_disks(members, &disks, REQUEST_TIMEOUT).await;
+        let mut search =
+            self.search_disks(members, &disks, REQUEST_TIMEOUT, GIVEN_UP_TIMEOUT).await;
         search.found.retain(|old| {
             (old.set, old.generation) == (self.id, self.generation)
                 && old.directory.is_empty()
@@ -129,13 +130,13 @@ impl SetClient {
         members: Arc<Members>,
         disks: &[(DiskId, Option<MemberIndex>)],
         reply_timeout: Duration,
+        given_up_timeout: Duration,
     ) -> OldDiskSearch {
         let disks = disks.iter().filter(|(disk, _)| !self.resources.is_node_removed(disk.node));
         let search_disk = async |&(disk, member): &(DiskId, Option<MemberIndex>)| {
             let (member, duration) = match member {
-                Some(_) if members.membership.is_abandoned(disk) => (None, GIVEN_UP_TIMEOUT),
-                Some(member) => (Some(member), reply_timeout),
-                None => (None, REQUEST_TIMEOUT),
+                Some(_) if members.membership.is_abandoned(disk) => (None, given_up_timeout),
+                member => (member, reply_timeout),
             };
             let reply = self.call_node(disk.node, &FindOldDisks(OldVolume::Position(disk.index)));
             let reply = timeout(duration, reply).await.unwrap_or(Err(CallError::Timeout));
@@ -199,7 +200,8 @@ impl SetClient {
         for (disk, reply) in join_all(disks.map(list_files)).await {
             match reply {
                 Ok(Ok(Ok(inventory))) => files.inventories.push((disk, inventory)),
-                _ if disk.get_position().is_some_and(is_abandoned) => {}
+                // It has answered the search, so a timeout shows only that it is slow.
+                Ok(_) if disk.get_position().is_some_and(is_abandoned) => {}
                 _ => files.silent.insert(disk.member),
             }
         }
@@ -225,6 +227,6 @@ impl Cluster {
         disks.extend(departures.map(|entry| (entry.source, Some(entry.member))));
         disks.extend(drains.map(|drain| (drain.target, Some(drain.role.member))));
         disks.extend((0..).zip(members.disks).map(|(member, disk)| (disk, Some(member))));
-        set.search_disks(members, &Vec::from_iter(disks), COMMAND_TIMEOUT).await
+        set.search_disks(members, &Vec::from_iter(disks), COMMAND_TIMEOUT, COMMAND_TIMEOUT).await
     }
 }
