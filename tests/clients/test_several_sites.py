@@ -25,7 +25,7 @@ from test_replication import (
     upload_parts,
 )
 
-BUCKETS = [f"masters-{index}" for index in range(8)]
+BUCKETS = [f"masters-{index}" for index in range(9)]
 TWO_WAY = [(0, 1), (1, 0)]
 
 
@@ -207,3 +207,18 @@ def test_master_that_two_sites_send_arrives_once(network, tmp_path):
     for s3 in network.clients:
         assert len(read_versions(s3, bucket)) == 4
         assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
+
+
+def test_two_way_returns_no_retention_to_the_site_that_has_set_it(network):
+    bucket, (first, second, _) = network.create_bucket(TWO_WAY), network.clients
+    target = {"Bucket": bucket, "Key": "reel/a"}
+    first.put_object(**target, Body=b"master")
+    network.wait_until_idle()
+    with network.break_link(1, 0):
+        retention = {"Mode": "GOVERNANCE", "RetainUntilDate": get_future_date(3650)}
+        first.put_object_retention(**target, Retention=retention)
+        network.wait_until_idle(0)
+        first.put_object_retention(**target, Retention={}, BypassGovernanceRetention=True)
+    network.wait_until_idle()
+    modes = [s3.head_object(**target).get("ObjectLockMode") for s3 in [first, second]]
+    assert modes == [None, "GOVERNANCE"]

@@ -96,7 +96,10 @@ impl<'a> LocalEntry<'a> {
         let adds_all = work.repairs || is_new || self.has_reason(CopyReason::Publication);
         let MergedAttributes { tags, tags_stamp, mut hold } =
             self.merge_attributes(object, versions);
-        let (extension, mode_change) = match adds_all || work.sends_retention {
+        let is_between_replicas = self.version.has_arrived() && copy.object.source_id.is_some();
+        let sends_retention =
+            work.sends_retention || (work.forwards_retention && is_between_replicas);
+        let (extension, mode_change) = match adds_all || sends_retention {
             true => plan_retention(object, copy)?,
             false => (None, None),
         };
@@ -115,8 +118,12 @@ impl<'a> LocalEntry<'a> {
                 && is_held
                 && !hold.is_held()
                 && self.version.get_hold_stamps().is_held();
-            plan.changes
-                .extend((hold != remote_hold).then_some(AttributeChange::StampedHold(hold)));
+            // All holds from before the stamps look alike, so an earlier release may be of another one.
+            let keeps_hold =
+                copy.object.stamps.hold.is_empty() && remote_hold.is_held() && !work.sends_hold;
+            if hold != remote_hold && (hold.is_held() || !keeps_hold) {
+                plan.changes.push(AttributeChange::StampedHold(hold));
+            }
         } else if releases || (is_held && !remote_hold.is_held() && (adds_all || work.sends_hold)) {
             plan.changes.push(AttributeChange::LegalHold(is_held));
         }

@@ -146,6 +146,7 @@ impl LocalEntry<'_> {
             || self.find_remote_id().is_none()
             || work.repairs
             || work.restores
+            || work.forwards_restore
     }
 
     /// Returns whether this version belongs above the current one of `remote`.
@@ -163,7 +164,10 @@ impl LocalEntry<'_> {
             }
             _ if version.object.is_none() => false,
             Some(RemoteEntry::Marker { stamps, .. }) if stamps.order != 0 => stamps.order <= order,
-            _ => is_current && self.get_work().restores,
+            _ => {
+                let CopyWork { restores, forwards_restore, .. } = self.get_work();
+                is_current && (restores || (forwards_restore && !self.has_origin_at(remote)))
+            }
         }
     }
 

@@ -183,6 +183,10 @@ pub struct CopyWork {
     pub restores: bool,
     /// A scan or an operator asks for whatever the copy lacks.
     pub repairs: bool,
+    /// Like `sends_retention` and `restores`, for a change that has arrived from another site. Neither
+    /// has a stamp that would show it to be outdated, so they travel only away from the version's origin.
+    pub forwards_retention: bool,
+    pub forwards_restore: bool,
 }
 
 impl CopyWork {
@@ -192,6 +196,8 @@ impl CopyWork {
         sends_retention: false,
         restores: false,
         repairs: true,
+        forwards_retention: false,
+        forwards_restore: false,
     };
 
     pub fn merge_work(self, other: Self) -> Self {
@@ -201,6 +207,8 @@ impl CopyWork {
             sends_retention: self.sends_retention || other.sends_retention,
             restores: self.restores || other.restores,
             repairs: self.repairs || other.repairs,
+            forwards_retention: self.forwards_retention || other.forwards_retention,
+            forwards_restore: self.forwards_restore || other.forwards_restore,
         }
     }
 

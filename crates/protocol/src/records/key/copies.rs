@@ -342,7 +342,7 @@ impl KeyRecord {
         }
         let reason =
             if version.has_arrived() { CopyReason::Replica } else { CopyReason::Publication };
-        let work = CopyWork { restores: version.is_order_raised(), ..CopyWork::default() };
+        let work = CopyWork { forwards_restore: version.is_order_raised(), ..CopyWork::default() };
         for destination in select_destinations(rules, &self.key.key, version.object.as_ref()) {
             self.mark_pending(&mut version, destination, (reason, work), policy);
         }

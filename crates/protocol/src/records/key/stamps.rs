@@ -143,7 +143,7 @@ pub(super) fn apply_stamped_change(
         &AttributeChange::Retention { retention, .. } => {
             let is_changed =
                 std::mem::replace(&mut attributes.lock.retention, retention) != retention;
-            work.sends_retention = true;
+            (work.sends_retention, work.forwards_retention) = (is_from_client, !is_from_client);
             return Ok(
                 (is_from_client || (is_changed && policy.delivery.has_stamps)).then_some(work)
             );
