@@ -1,8 +1,10 @@
-use barrow_types::version::ClusterVersion;
+use barrow_types::version::{ClusterVersion, OLDEST_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::*;
+
+const NEXT_VERSION: u16 = OLDEST_VERSION + 1;
 
 async fn assert_refused(options: TcpOptions, node: NodeId, expected_reason: &str) {
     let result = TcpTransport::new(options).call(node, "request".into()).await;
@@ -29,49 +31,64 @@ async fn a_different_configuration_is_refused_by_name() {
 
 #[tokio::test]
 async fn peers_connect_only_if_their_version_ranges_overlap() {
-    let create_versions = |write, newest| {
-        let versions = NodeVersions::with_newest(newest);
+    // The arguments count from the oldest version.
+    let create_versions = |write: u16, newest: u16| {
+        let write = OLDEST_VERSION + write;
+        let versions = NodeVersions::with_newest(OLDEST_VERSION + newest);
         versions.merge_version(ClusterVersion { required: write, write }).unwrap();
         versions
     };
     let server =
-        TestServer::start(TcpOptions { versions: create_versions(5, 6), ..create_options() });
+        TestServer::start(TcpOptions { versions: create_versions(1, 2), ..create_options() });
     let get_options = |write, newest| TcpOptions {
         versions: create_versions(write, newest),
         ..server.get_options(CLIENT)
     };
-    assert_refused(get_options(4, 4), SERVER, "versions 5..=6, but this node accepts 4..=4").await;
-    assert_refused(get_options(7, 8), SERVER, "versions 5..=6, but this node accepts 7..=8").await;
-    for (write, newest) in [(4, 5), (5, 6), (6, 7), (4, 11)] {
+    for (write, newest) in [(0, 0), (3, 4)] {
+        let [server_range, own_range] = [(1, 2), (write, newest)]
+            .map(|(first, last)| OLDEST_VERSION + first..=OLDEST_VERSION + last);
+        let reason = format!("versions {server_range:?}, but this node accepts {own_range:?}");
+        assert_refused(get_options(write, newest), SERVER, &reason).await;
+    }
+    for (write, newest) in [(0, 1), (1, 2), (2, 3), (0, 7)] {
         TcpTransport::new(get_options(write, newest)).call(SERVER, "request".into()).await.unwrap();
     }
-    assert_eq!(server.transport.get_versions().get_write_version(), 6);
+    assert_eq!(server.transport.get_versions().get_write_version(), OLDEST_VERSION + 2);
 }
 
 #[tokio::test]
 async fn an_older_peer_is_no_longer_called_when_the_required_version_rises() {
     let server = TestServer::start(TcpOptions {
-        versions: NodeVersions::with_newest(4),
+        versions: NodeVersions::with_newest(OLDEST_VERSION),
         ..create_options()
     });
-    let versions = NodeVersions::with_newest(5);
+    let versions = NodeVersions::with_newest(NEXT_VERSION);
     let client =
         TcpTransport::new(TcpOptions { versions: versions.clone(), ..server.get_options(CLIENT) });
     client.call(SERVER, "request".into()).await.unwrap();
-    versions.merge_version(ClusterVersion { required: 5, write: 4 }).unwrap();
+    versions
+        .merge_version(ClusterVersion { required: NEXT_VERSION, write: OLDEST_VERSION })
+        .unwrap();
     let error = client.call(SERVER, "request".into()).await.unwrap_err();
-    assert!(error.to_string().contains("this node accepts 5..=5"), "{error}");
+    assert!(
+        error.to_string().contains(&format!("this node accepts {NEXT_VERSION}..={NEXT_VERSION}")),
+        "{error}"
+    );
 }
 
 #[tokio::test]
 async fn an_older_peer_loses_its_connection_when_the_required_version_rises() {
-    let versions = NodeVersions::with_newest(5);
+    let versions = NodeVersions::with_newest(NEXT_VERSION);
     let server = TestServer::start(TcpOptions { versions: versions.clone(), ..create_options() });
-    let options =
-        TcpOptions { versions: NodeVersions::with_newest(4), ..server.get_options(CLIENT) };
+    let options = TcpOptions {
+        versions: NodeVersions::with_newest(OLDEST_VERSION),
+        ..server.get_options(CLIENT)
+    };
     let client = TcpTransport::new(options);
     client.call(SERVER, "request".into()).await.unwrap();
-    versions.merge_version(ClusterVersion { required: 5, write: 4 }).unwrap();
+    versions
+        .merge_version(ClusterVersion { required: NEXT_VERSION, write: OLDEST_VERSION })
+        .unwrap();
     for _ in 0..2 {
         assert_ne!(client.call(SERVER, "request".into()).await, Ok("request".into()));
     }
