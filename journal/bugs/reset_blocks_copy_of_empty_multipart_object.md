@@ -5,4 +5,4 @@
 - **Cause.** A reset imports it without a manifest.
 - **Fix.** The worker derives its one empty part, as GetObject does.
 - **Cost.** None.
-- **Tests.** Only the script.
+- **Tests.** `test_empty_multipart_object_is_copied_after_a_reset` in `tests/clients/test_faulty_targets.py`.

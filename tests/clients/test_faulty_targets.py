@@ -255,6 +255,29 @@ def test_version_with_a_lost_part_holds_back_no_later_one(tmp_path):
         wait_until(lambda: get_status(sites.source, bucket, "master") == "COMPLETED")
 
 
+def test_empty_multipart_object_is_copied_after_a_reset(tmp_path):
+    with run_sites(tmp_path) as sites:
+        bucket, first = create_replicated_bucket(sites), sites.first
+        target = {"Bucket": bucket, "Key": "empty"}
+        with ExitStack() as stack:
+            with replace_responses(sites, lambda method, path: (503, b"")):
+                upload_id = sites.source.create_multipart_upload(**target)["UploadId"]
+                part = {"PartNumber": 1}
+                part["ETag"] = sites.source.upload_part(**target, **part, UploadId=upload_id)[
+                    "ETag"
+                ]
+                sites.source.complete_multipart_upload(
+                    **target, UploadId=upload_id, MultipartUpload={"Parts": [part]}
+                )
+                disks = first.read_status()["sets"][0]["disks"]
+                stack.enter_context(first.restart_all_nodes(disks[:5]))
+                wait_until(lambda: first.run_admin("status").stdout.count(": blank") == 5)
+                reset = first.run_admin("reset-set", "0", "--accept-data-loss")
+                assert reset.returncode == 0, reset.stderr
+            wait_until(lambda: "Versions" in sites.target.list_object_versions(Bucket=bucket))
+            wait_until(lambda: get_status(sites.source, bucket, "empty") == "COMPLETED")
+
+
 @pytest.mark.skipif(not shutil.which("openssl"), reason="needs openssl")
 def test_webhook_that_accepts_only_p384_gets_events(tmp_path):
     certificate, key = tmp_path / "webhook.crt", tmp_path / "webhook.key"
