@@ -10,7 +10,7 @@ use barrow_types::{ClusterId, ObjectLock, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::records::version::Version;
+use crate::records::version::{Version, VersionLabel};
 
 /// The stamp of a version is its sequence times this, which leaves room to raise one in between.
 pub const STAMPS_PER_MILLISECOND: u64 = 1000;
@@ -162,7 +162,13 @@ impl Version {
 
     pub fn get_created_stamp(&self) -> u64 {
         let created = self.stamps.find_created(&self.get_origin_id());
-        created.unwrap_or(convert_to_stamp(self.label.sequence))
+        // Release 0.4.0 has added its set's generation to the sequences of a key, which then show no time.
+        let VersionLabel { sequence, published, .. } = self.label;
+        created.unwrap_or(convert_to_stamp(if sequence < MAX_SEQUENCE {
+            sequence
+        } else {
+            published.0
+        }))
     }
 
     pub fn get_order(&self) -> u64 {

@@ -370,3 +370,17 @@ fn import_keeps_a_pending_restore() {
     assert!(is_restore_pending(successor, restored));
     assert!(read_version(successor, restored).get_order() > deleted_order);
 }
+
+#[test]
+fn versions_with_the_sequences_of_release_0_4_0_have_plausible_ascending_stamps() {
+    let (record, mut policy) = (&mut KeyRecord::default(), create_policy(false));
+    put_object(record, &policy);
+    record.history.as_mut().unwrap().last_sequence = 0x35a1_ec56_00f9_a210;
+    let stamps = [1000, 2000].map(|milliseconds| {
+        policy.now = Timestamp(milliseconds);
+        let id = put_object(record, &policy);
+        read_version(record, id).describe_stamps(SiteId(1))
+    });
+    assert!(stamps.iter().all(Stamps::is_plausible), "{stamps:?}");
+    assert!(stamps[0].order < stamps[1].order, "{stamps:?}");
+}
