@@ -69,3 +69,19 @@ change includes the [new measurement of seeks](bugs/late_writes_make_disks_seem_
 
 **The fix costs 3.4 points under a moving fault.** The runs do not separate its two parts, and do not count the backlog that each build left at the end
 of the window, which the old one could postpone without limit.
+
+The same method then compared f655f211 with c9df0695, which also has the changes of admission and of the writers' memory. `steady.py` had windows of 45 s.
+
+| Workload, % of the roofline | f655f211 | c9df0695 |
+|---|---|---|
+| `straggle` | 54, 65, 95, 61, 64, 91 | 93.6 to 95.7 in all 12 runs |
+| `degraded-peak` | 94.7, 93.1, 93.8 | 94.6, 94.5, 94.7 |
+| `degraded`; its readers | 76.6, 77.5, 75.6; 12.4 to 13.0 | 77.9, 75.3, 76.0; 11.9 to 13.0 |
+| `healthy` | 92.8, 88.9, 91.1 | 91.1, 87.4, 88.1 |
+
+`healthy` is lower in each pair, by 2 points on average, which is less than its range. That is not explained. Two runs of c9df0695 waited 36 and 147 s for
+their host's CPUs, and none of f655f211 over 10 s. `cpu` was not run.
+
+**The rare slow run of `straggle` is not diagnosed.** The run with 89% had 24 shards in groups and 26 hints, so it was neither the detector nor deferral.
+These runs last 25 s, so each second costs 4 points, and nearly every run has one Complete of 2 to 5 s. We suspect that this Complete was the last one.
+We then recorded timelines, but had no run below 91%. That one lost 1.0 s after its last part, against 0.1 to 0.4 s in the good runs.
