@@ -3,9 +3,8 @@ verified. A client of the second site (0.5.0) then sets its own hold. After that
 version, which must not release the hold. --control: nobody tags the version.
 """
 
-import time
-
 import os
+import time
 
 import sites
 from harness import BUCKET, finish_case
