@@ -1,7 +1,7 @@
 # A gap began at a successor that had never served
 
 - **Found by** a developer, a model, while searching for the cause of simulation seed 771059.
-- **Symptom.** A reset was interrupted after it had opened a [gap](../../CHANGELOG.md#upgrade-from-040), and its pending successor lost 5 or more disks.
+- **Symptom.** A reset was interrupted after it had opened a [gap](../../CHANGELOG.md#050), and its pending successor lost 5 or more disks.
   After the next reset, a salvage of the original disks left the gap open, so access keys stayed suspended.
 - **Cause.** A gap began where the previous one ended, so it needed 8 disks of the abandoned successor.
 - **Fix.** If 4 survivors show that the successor was never active, the new gap begins where the previous one does. Fewer may have missed

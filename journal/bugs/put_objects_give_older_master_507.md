@@ -12,3 +12,5 @@ space, and gets 507 once its own shard does not fit. The check was also skipped 
 **Cost.** Each new shard sums the disk's announced ones, as its estimate of the delay already does.
 
 **Test.** `put_objects_that_do_not_all_fit_leave_the_space_of_an_older_upload`.
+- **Changed test.** `test_failed_requests_are_shown_and_are_not_ingest` relied on refused PutObjects that had filled the disks. They are now refused before they write, and 2 MB disks
+  with 1.9 MB free rightly do not count as full. The test stores an object first, and asserts the same.

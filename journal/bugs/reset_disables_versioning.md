@@ -6,7 +6,7 @@
 
 **Cause:** The reset trusted the settings of any number of survivors.
 
-**Fix:** A reset that opens a [gap](../../CHANGELOG.md#upgrade-from-040) enables versioning, and salvage restores the
+**Fix:** A reset that opens a [gap](../../CHANGELOG.md#050) enables versioning, and salvage restores the
 real value. Other access keys are suspended meanwhile, so only the operator's key can write an object without the unknown default
 retention.
 

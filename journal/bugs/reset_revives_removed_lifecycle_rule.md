@@ -8,7 +8,7 @@ kept the rule, which deleted salvaged and new masters.
 **Cause:** The reset trusted the records of any number of survivors. Any later change then outranked the whole record of the old
 disks.
 
-**Fix:** If every set is reset and none has 4 survivors, the reset records a [gap](../../CHANGELOG.md#upgrade-from-040)
+**Fix:** If every set is reset and none has 4 survivors, the reset records a [gap](../../CHANGELOG.md#050)
 and disables the rules. The salvage that closes the gap compares each setting with the survivors' value, and restores those that
 no client has changed.
 

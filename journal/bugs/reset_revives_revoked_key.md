@@ -6,7 +6,7 @@
 
 **Cause:** Only the replaced disks had the revocation, and the reset took the survivors' list for complete.
 
-**Fix:** The list of revoked keys records the [gap](../../CHANGELOG.md#upgrade-from-040). Until a salvage or
+**Fix:** The list of revoked keys records the [gap](../../CHANGELOG.md#050). Until a salvage or
 `confirm-records`, every key but the signer of the reset is refused. Requests read that list anyway. Ending the suspension with
 `erase-retired` would have needed no new command, but would have made operators erase old data to start their clients.
 

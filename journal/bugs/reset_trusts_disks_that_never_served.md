@@ -2,7 +2,7 @@
 
 **Found by:** the simulation, and the operator tester, a model, by reading.
 
-**Symptom:** After an interrupted reset without survivors, salvage could not close the [gap](../../CHANGELOG.md#upgrade-from-040).
+**Symptom:** After an interrupted reset without survivors, salvage could not close the [gap](../../CHANGELOG.md#050).
 If that reset had formatted 4 disks, or if an added set had not joined yet, no gap opened at all.
 
 **Cause:** Both kinds of empty disk counted as having every acknowledged record. In seed 301288 on 2ec53856, competing resets

@@ -122,7 +122,7 @@ The product changed in two commits after 8a011b75. These runs used the release b
 The new `restored_version_cases.py` tries 13 orders of writes and deletions, with 5 keys each and no fault. It ran twice at 510beecb, and once at 8a011b75.
 The fix also holds with two markers, and between sites that replicate to each other. A plain undelete makes no second copy, and no site returns the other's versions.
 
-It has three further finds, each for 10 of 10 keys. No version is lost, and all three are [known issues](../../docs/known-issues.md#another-version-is-current-at-a-remote).
+It has three further finds, each for 10 of 10 keys. No version is lost, and all three are [known issues](../../docs/known-issues.md).
 
 | | Trigger | Result | Control | Cause |
 |---|---|---|---|---|

@@ -193,6 +193,8 @@ def test_failed_requests_are_shown_and_are_not_ingest():
         wait_until(lambda: page.get_attribute("#chart .series-failed", "d"))
         assert page.get_texts("#chart .rate-tick")[-1] == "1.0 kB/s"
 
+        # The refused objects have taken no space, so this one makes the smaller disks full.
+        s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(16_000_000))
         page.set_fault("all", "--capacity=2MB")
         wait_for_problem(page, "set 0", "refusing writes", "disks are full")
         page.wait_for_text("#health", "refusing writes")
