@@ -12,6 +12,7 @@ This release only fixes bugs. The README lists the open ones, `tests/cases/open`
 | [Operator's tools](testers/operator-0.6.0.md) | 0.5.0 | 10 | 1 |
 | [Fixes of admission, hints and access](testers/fixes-0.6.0-admission.md) | The fixes | 2, both caused by a fix | 2 |
 | [Fixes of moves, resets and replication](testers/fixes-0.6.0-moves.md) | The fixes | 6, of which 4 were caused by a fix | 5 |
+| [The last fixes](testers/fixes-0.6.0-last.md) | The fixes | 3, of which 2 were caused by a fix | 0 |
 
 A rerun of a script found one more that a fix had caused: [the stamps of versions from 0.4.0](bugs/versions_of_0_4_0_have_implausible_stamps.md).
 Its first failure had been put down to the script. The known bugs' scripts mostly ran once, on the commit of their fix, and not on the final one.
