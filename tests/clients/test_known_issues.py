@@ -69,10 +69,12 @@ def test_s5cmd_sync_keeps_its_target_after_a_slow_refusal(proxy, bucket, tmp_pat
     backup_path.write_bytes(b"master")
     proxy.before_reply_chunk = lambda offset: time.sleep(2) is None
     s5cmd = S5cmd(replace(proxy.cluster, access_key="unknown"), tmp_path)
-    with pytest.raises(AssertionError, match="AccessDenied"):
-        s5cmd.run_command("sync", "--delete", f"s3://{bucket}/*", f"{backup_path.parent}/")
-    if not backup_path.exists():
-        raise KnownIssueError
+    # On a busy machine, the refusal can precede the end of the target's listing.
+    for _ in range(5):
+        with pytest.raises(AssertionError, match="AccessDenied"):
+            s5cmd.run_command("sync", "--delete", f"s3://{bucket}/*", f"{backup_path.parent}/")
+        if not backup_path.exists():
+            raise KnownIssueError
 
 
 @expect_failure("aws2", "loses the failure of a request without a response")

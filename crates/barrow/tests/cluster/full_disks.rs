@@ -12,7 +12,7 @@ use crate::{BUCKET, KIB, MIB, configure_cluster, start_cluster, start_cluster_wi
 
 const CAPACITY: u64 = 32 * MIB;
 /// Of a disk of up to [`CAPACITY`].
-const RESERVE_BYTES: u64 = 2 * MIB;
+pub const RESERVE_BYTES: u64 = 2 * MIB;
 const INSUFFICIENT_STORAGE: Option<u16> = Some(507);
 
 fn get_error_status<T>(result: barrow_client::Result<T>) -> Option<u16> {

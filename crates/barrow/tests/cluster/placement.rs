@@ -1,17 +1,21 @@
 //! The choice of a master's set, and keys whose owner is not their home.
 
+use std::cell::Cell;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use barrow_client::{Client, Content, Method, Request, Upload};
 use barrow_config::Config;
-use barrow_testkit::{Cluster, ClusterBuilder, wait_until};
+use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId, UploadId};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
+use crate::full_disks::RESERVE_BYTES;
+use crate::repair::wait_for_status;
 use crate::s3_api::repeats::RequestExt;
 use crate::{BUCKET, KIB, MIB, configure_cluster, repeat_until_conclusive, start_cluster_with};
 
@@ -62,28 +66,50 @@ impl Site {
         self.config.map.get_members(SetId(set)).map(|disk| self.config.map.get_disk_name(disk))
     }
 
-    /// Limits the disks of `set` to at most 32 MiB, and returns the free bytes of one.
-    async fn set_disk_capacity(&self, set: u32, capacity: u64) -> Result<u64> {
-        let fault = format!("--capacity {capacity}B");
-        try_join_all(self.list_disks(set).iter().map(|disk| self.cluster.set_fault(disk, &fault)))
-            .await?;
-        let read_load = async |field: &str| {
-            let status = self.cluster.get_status().await?;
-            anyhow::Ok(status["sets"][set as usize]["load"][field].as_u64().unwrap_or(0) / 8)
-        };
-        let has_capacity =
-            || async { Ok(read_load("capacity_bytes").await? == capacity - 2 * MIB) };
-        wait_until("the capacity applies", has_capacity).await?;
-        // Each disk measures its space at its own time.
+    /// Returns the available bytes of each disk of `set`, once all have reported the new `capacities`.
+    async fn set_disk_capacities(&self, set: u32, capacities: [u64; 12]) -> Result<[u64; 12]> {
         let disk_ids = self.list_disks(set);
-        crate::repair::wait_for_status(&self.cluster, "every disk has the capacity", |status| {
+        let set_capacity = async |(disk, capacity): (&String, u64)| {
+            self.cluster.set_fault(disk, &format!("--capacity {capacity}B")).await
+        };
+        try_join_all(disk_ids.iter().zip(capacities).map(set_capacity)).await?;
+        let available_bytes = Cell::new([0; 12]);
+        // Each disk measures its space at its own time, and a status omits a node that is late.
+        wait_for_status(&self.cluster, "every disk has its capacity", |status| {
             let nodes = status["nodes"].as_array().into_iter().flatten();
-            let disks = nodes.flat_map(|node| node["disks"].as_array()).flatten();
-            let members = disks.filter(|disk| disk_ids.iter().any(|id| disk["id"] == *id));
-            members.filter(|disk| disk["total_bytes"] == capacity).count() == disk_ids.len()
+            let disks = Vec::from_iter(nodes.flat_map(|node| node["disks"].as_array()).flatten());
+            let read_field = |name: &str| {
+                let find_disk = |id: &String| disks.iter().find(|disk| disk["id"] == *id);
+                disk_ids.each_ref().map(|id| find_disk(id).and_then(|disk| disk[name].as_u64()))
+            };
+            available_bytes.set(read_field("available_bytes").map(Option::unwrap_or_default));
+            read_field("total_bytes") == capacities.map(Some)
         })
         .await?;
-        read_load("free_bytes").await
+        Ok(available_bytes.get())
+    }
+
+    /// Stores `key` on set 0, and shrinks each of its disks to `available_bytes`, which include the reserve.
+    async fn fill_first_set(&self, key: &str, available_bytes: u64) -> Result<()> {
+        self.put_object_on_home(key, Content::new(1, 8 * 20 * MIB)).await?;
+        self.cluster.wait_until_healthy().await?;
+        // A second attempt or a second copy of a shard would release its space later.
+        wait_until("each disk has only one shard", || async {
+            let files = self.cluster.list_disks().into_iter().flat_map(Disk::list_files);
+            let is_data = |(path, size): &(PathBuf, u64)| {
+                *size >= MIB || path.parent().is_some_and(|it| it.ends_with("tmp"))
+            };
+            Ok(files.filter(is_data).count() == 12 && self.cluster.find_files("shard").len() == 12)
+        })
+        .await?;
+        let initial_bytes = self.set_disk_capacities(0, [32 * MIB; 12]).await?;
+        let capacities = initial_bytes.map(|bytes| 32 * MIB - bytes + available_bytes);
+        let actual_bytes = self.set_disk_capacities(0, capacities).await?;
+        let is_as_expected = |bytes: &u64| bytes.abs_diff(available_bytes) < 256 * KIB;
+        ensure!(actual_bytes.iter().all(is_as_expected), "{actual_bytes:?}");
+        // A gateway assumes for a second that disks with over 1 GiB free are not full.
+        sleep(Duration::from_secs(1)).await;
+        Ok(())
     }
 
     /// Stores the empty `key` on its home. PutObject alone moves such a key if another set seems
@@ -311,7 +337,7 @@ async fn new_keys_leave_a_full_home() -> Result<()> {
     // With more samples, keys would leave the home long before it is full.
     let builder = configure_cluster().with_setting("placement.sample_count", 1);
     let site = Site::start_with(builder.with_disks_per_node(2)).await?;
-    site.set_disk_capacity(0, 32 * MIB).await?;
+    site.set_disk_capacities(0, [32 * MIB; 12]).await?;
     let content = Content::new(1, 4096 * KIB);
     // These are larger than the set.
     let keys: Vec<_> = site.list_keys("object", 0).take(80).collect();
@@ -336,10 +362,7 @@ async fn new_keys_leave_a_home_that_has_used_half_of_its_reserve() -> Result<()>
 pub async fn write_new_keys_of_full_home(used_reserve_bytes: u64) -> Result<()> {
     let site = Site::start(12, 2).await?;
     let (client, mut keys) = (&site.client, site.list_keys("master", 0));
-    site.put_object_on_home(&keys.next().unwrap(), Content::new(1, 8 * 20 * MIB)).await?;
-    site.cluster.wait_until_healthy().await?;
-    let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
-    site.set_disk_capacity(0, 32 * MIB - free_bytes - used_reserve_bytes).await?;
+    site.fill_first_set(&keys.next().unwrap(), RESERVE_BYTES - used_reserve_bytes).await?;
     client.put_object(BUCKET, &keys.next().unwrap(), "inline").await?;
     client.put_object(BUCKET, &keys.next().unwrap(), create_content(1)).await?;
     assert_eq!(site.get_owner(&client.create_upload(BUCKET, &keys.next().unwrap()).await?), 1);
@@ -352,10 +375,7 @@ async fn new_keys_leave_headroom_and_wait_for_the_set_that_has_space() -> Result
     let client = site.create_single_attempt_client(site.list_nodes(0)[0])?;
     let mut keys = site.list_keys("master", 0);
     let existing_key = keys.next().unwrap();
-    site.put_object_on_home(&existing_key, Content::new(1, 8 * 20 * MIB)).await?;
-    site.cluster.wait_until_healthy().await?;
-    let free_bytes = site.set_disk_capacity(0, 32 * MIB).await?;
-    site.set_disk_capacity(0, 32 * MIB - free_bytes + 900 * KIB).await?;
+    site.fill_first_set(&existing_key, RESERVE_BYTES + 900 * KIB).await?;
     // The reply refreshes the gateway's view of the home's space.
     client.head_object(BUCKET, &existing_key).await?;
     let new_key = keys.next().unwrap();

@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 
+use super::check_all_trials;
 use crate::BUCKET;
 use crate::disks::unwritable::{reopen_disk_without_space, start_cluster_with_outdated_disk};
+use crate::integrity::read_range_beside_unreadable_stripe;
 use crate::repair::{verify_master, wait_for_status};
 
 async fn list_keys_without_commit_marks() -> Result<bool> {
@@ -22,11 +24,11 @@ async fn list_keys_without_commit_marks() -> Result<bool> {
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn seven_disks_and_a_full_one_serve_the_changes_that_it_missed() {
-    assert!(list_keys_without_commit_marks().await.unwrap(), "known issue");
+    assert!(check_all_trials(list_keys_without_commit_marks).await, "known issue");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn intact_range_of_ten_old_shards_is_served_beside_an_unreadable_stripe() {
-    assert!(crate::integrity::read_range_beside_unreadable_stripe().await.unwrap(), "known issue");
+    assert!(check_all_trials(read_range_beside_unreadable_stripe).await, "known issue");
 }

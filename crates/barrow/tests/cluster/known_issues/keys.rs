@@ -1,14 +1,25 @@
 //! Delayed writes, and the keys of a full home.
 
+use anyhow::Result;
+
+use super::check_all_trials;
 use crate::placement::write_new_keys_of_full_home;
 use crate::s3_api::delayed_writes::build_stale_stream;
 use crate::{BUCKET, KIB, start_cluster};
 
+/// Returns false for status 507, and fails for any other error.
+fn is_accepted(result: Result<()>) -> Result<bool> {
+    match result {
+        Err(error) if error.to_string().starts_with("InsufficientStorage") => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: Err(InsufficientStorage")]
+#[should_panic(expected = "known issue")]
 async fn new_keys_leave_a_home_without_a_reserve() {
-    let result = write_new_keys_of_full_home(1800 * KIB).await;
-    assert!(result.is_ok(), "known issue: {result:?}");
+    let run_trial = async || is_accepted(write_new_keys_of_full_home(1800 * KIB).await);
+    assert!(check_all_trials(run_trial).await, "known issue");
 }
 
 #[tokio::test]
@@ -21,12 +32,14 @@ async fn stream_of_boto3_with_a_clock_that_is_behind_needs_no_retry() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: Some(507)")]
+#[should_panic(expected = "known issue")]
 async fn set_without_a_reserve_adds_a_delete_marker_above_a_small_object() {
-    let (cluster, client) = start_cluster().await.unwrap();
-    client.set_versioning(BUCKET, "Enabled").await.unwrap();
-    client.put_object(BUCKET, "object", "content").await.unwrap();
-    crate::full_disks::limit_capacity(&cluster, 12, KIB).await.unwrap();
-    let error = client.delete_object(BUCKET, "object").await.err();
-    assert!(error.is_none(), "known issue: {:?}", error.and_then(|it| it.get_status()));
+    let run_trial = async || {
+        let (cluster, client) = start_cluster().await?;
+        client.set_versioning(BUCKET, "Enabled").await?;
+        client.put_object(BUCKET, "object", "content").await?;
+        crate::full_disks::limit_capacity(&cluster, 12, KIB).await?;
+        is_accepted(client.delete_object(BUCKET, "object").await.map(drop).map_err(Into::into))
+    };
+    assert!(check_all_trials(run_trial).await, "known issue");
 }

@@ -10,3 +10,15 @@ mod keys;
 mod old_disks;
 mod parts;
 mod reports;
+
+/// Returns whether the promise holds in each of several trials. On a busy machine, one trial can miss
+/// the bug, for example because a retry or a repair comes first.
+pub async fn check_all_trials(run_trial: impl AsyncFn() -> anyhow::Result<bool>) -> bool {
+    const TRIAL_COUNT: usize = 4;
+    for _ in 0..TRIAL_COUNT {
+        if !run_trial().await.unwrap() {
+            return false;
+        }
+    }
+    true
+}

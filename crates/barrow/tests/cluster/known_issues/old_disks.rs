@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use barrow_testkit::{Cluster, DiskSnapshot};
 
+use super::check_all_trials;
 use crate::lost_objects::reset_set;
 use crate::s3_api::revocation::{KEY_ID, add_key, create_key_client};
 use crate::salvage::replace_disks;
@@ -54,7 +55,8 @@ async fn read_deletion_after_rollback() -> Result<bool> {
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn change_that_was_read_from_eight_disks_outlasts_a_rollback() {
-    assert!(!read_deletion_after_rollback().await.unwrap(), "known issue: the key exists again");
+    let is_deleted = async || Ok(!read_deletion_after_rollback().await?);
+    assert!(check_all_trials(is_deleted).await, "known issue: the key exists again");
 }
 
 async fn use_revoked_key_after_reset_with_rolled_back_survivors() -> Result<bool> {
@@ -74,6 +76,6 @@ async fn use_revoked_key_after_reset_with_rolled_back_survivors() -> Result<bool
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn revocation_outlasts_a_reset_with_four_rolled_back_survivors() {
-    let is_accepted = use_revoked_key_after_reset_with_rolled_back_survivors().await.unwrap();
-    assert!(!is_accepted, "known issue: the revoked key works");
+    let is_refused = async || Ok(!use_revoked_key_after_reset_with_rolled_back_survivors().await?);
+    assert!(check_all_trials(is_refused).await, "known issue: the revoked key works");
 }

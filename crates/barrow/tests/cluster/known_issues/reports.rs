@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 
+use super::check_all_trials;
 use crate::repair::upload_master;
 use crate::{configure_cluster, start_cluster_with};
 
@@ -25,6 +26,6 @@ async fn check_shard_after_unnoticed_damage() -> Result<bool> {
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn status_notices_damage_that_causes_no_event() {
-    let is_intact = check_shard_after_unnoticed_damage().await.unwrap();
+    let is_intact = check_all_trials(check_shard_after_unnoticed_damage).await;
     assert!(is_intact, "known issue: status counts a damaged shard");
 }

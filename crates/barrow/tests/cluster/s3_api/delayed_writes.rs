@@ -15,6 +15,7 @@ use super::repeats::RequestExt;
 use super::wire::{CONTINUE, RawConnection, sign_head};
 use super::{build_request, get_code, start_small_cluster};
 use crate::completion_rebuilds::upload_with_seven_holders;
+use crate::known_issues::check_all_trials;
 use crate::lost_sets::{LOST_SET, Site};
 use crate::{BUCKET, KIB, repeat_until_conclusive};
 
@@ -63,6 +64,21 @@ async fn delayed_change_is_refused_and_a_client_whose_clock_is_behind_can_retry(
             retry(2).await?;
         }
         assert!(!has_tag().await, "{key}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn late_abort_is_stale_only_after_a_later_part() -> Result<()> {
+    let (_cluster, client) = start_small_cluster(&[]).await?;
+    for (part_age, expected_status) in [(None, 204), (Some(600), 204), (Some(300), 503)] {
+        let upload = client.create_upload(BUCKET, &format!("master{part_age:?}")).await?;
+        if let Some(age) = part_age {
+            client.send(&sign_earlier(&client.build_part_request(&upload, 1, "part"), age)).await?;
+        }
+        let abort = sign_earlier(&upload.build_request(Method::DELETE), 600);
+        assert_eq!(client.send_once(&abort).await?.status, expected_status, "{part_age:?}");
+        assert_eq!(client.list_parts(&upload).await.is_ok(), expected_status == 503);
     }
     Ok(())
 }
@@ -270,12 +286,15 @@ async fn abandoned_complete_replaces_a_write_that_precedes_its_upload() -> Resul
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn abandoned_complete_replaces_an_earlier_write_whose_clock_was_ahead() {
-    let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, KIB)).await.unwrap();
-    let client = cluster.create_node_client(0);
-    put_with_clock_ahead(&client).await.unwrap();
-    abandon_complete(&cluster, &upload, &parts[0]).await.unwrap();
-    finish_complete(&cluster).await.unwrap();
-    assert!(client.get_object(BUCKET, "master").await.unwrap() != "earlier", "known issue");
+    let run_trial = async || {
+        let (cluster, upload, parts) = upload_with_seven_holders(Content::new(1, KIB)).await?;
+        let client = cluster.create_node_client(0);
+        put_with_clock_ahead(&client).await?;
+        abandon_complete(&cluster, &upload, &parts[0]).await?;
+        finish_complete(&cluster).await?;
+        Ok(client.get_object(BUCKET, "master").await? != "earlier")
+    };
+    assert!(check_all_trials(run_trial).await, "known issue");
 }
 
 #[tokio::test]
