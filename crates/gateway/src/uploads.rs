@@ -233,28 +233,40 @@ impl Gateway {
         Ok(self.locate_upload(key, id).await?.read_durable_record().await?.was_upload_aborted(id))
     }
 
-    /// Returns the time of the upload's creation or of its latest part, by the signature if it has one.
-    /// It is the end of time while a Complete is running.
+    /// Returns the time of the upload's latest part, by the signature if it has one. It is the end of
+    /// time while a Complete is running. The creation does not count, because it precedes every request
+    /// that names `id`, whatever the client's clock shows.
     pub async fn read_last_upload_use(
         &self,
         key: &ObjectKey,
         id: UploadId,
     ) -> Result<Timestamp, StoreError> {
-        let key = &self.locate_upload(key, id).await?;
-        let (settings, None) = self.read_upload(key, id).await? else {
-            return Ok(Timestamp(u64::MAX));
-        };
-        let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await?;
-        let parts = resolved.parts.values().chain(resolved.undecided.values());
-        Ok(parts.map(|part| part.info.modified).fold(settings.created, Ord::max))
+        Ok(self.read_upload_times(key, id).await?.1)
     }
 
-    /// Like [`Self::read_last_upload_use`], for all multipart uploads of `bucket`.
+    /// Returns the times of the upload's creation and of its last use.
+    async fn read_upload_times(
+        &self,
+        key: &ObjectKey,
+        id: UploadId,
+    ) -> Result<(Timestamp, Timestamp), StoreError> {
+        let key = &self.locate_upload(key, id).await?;
+        let (settings, running_epoch) = self.read_upload(key, id).await?;
+        if running_epoch.is_some() {
+            return Ok((settings.created, Timestamp(u64::MAX)));
+        }
+        let resolved = key.set.resolve_parts(key.get_upload_ref(id)).await?;
+        let parts = resolved.parts.values().chain(resolved.undecided.values());
+        Ok((settings.created, parts.map(|part| part.info.modified).max().unwrap_or_default()))
+    }
+
+    /// Returns the latest time at which a multipart upload of `bucket` was created or used.
     pub async fn read_last_bucket_use(&self, bucket: &str) -> Result<Timestamp, StoreError> {
         let mut uploads = self.list_all_uploads(bucket).await?;
         uploads.retain(|(_, upload)| upload.bucket_generation.is_some());
         let read_use = |(key, upload): (ObjectKey, IndexedUpload)| async move {
-            self.read_last_upload_use(&key, upload.summary.id).await
+            let (created, last_use) = self.read_upload_times(&key, upload.summary.id).await?;
+            Ok(created.max(last_use))
         };
         let times = stream::iter(uploads).map(read_use).buffer_unordered(UPLOAD_READ_CONCURRENCY);
         times.try_fold(Timestamp(0), |latest, time| ready(Ok(latest.max(time)))).await
