@@ -1,12 +1,18 @@
 //! The call that makes retention and expiry trust the wall clocks again.
 
+use std::time::Duration;
+
 use barrow_s3::{ErrorCode, Result};
-use barrow_set_client::Cluster;
+use barrow_set_client::{Cluster, SetClient};
 use barrow_types::Timestamp;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::calls::AdminCall;
+
+/// A set that does not answer makes the confirmed time older by this much for the others.
+const COUNT_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub struct ConfirmClock {
@@ -24,7 +30,9 @@ impl ConfirmClock {
     pub(crate) async fn execute(self, cluster: &Cluster) -> Result<()> {
         cluster.refresh_map().await?;
         let sets = cluster.list_active_sets();
-        let results = join_all(sets.iter().map(|set| set.confirm_clock(self.time))).await;
+        let reads = join_all(sets.iter().map(SetClient::read_counted_time));
+        drop(timeout(COUNT_READ_TIMEOUT, reads).await);
+        let results = join_all(sets.iter().map(|set| set.confirm_clock(self.time, &sets))).await;
         for (set, result) in sets.iter().zip(results) {
             result?.map_err(|time| {
                 ErrorCode::InvalidArgument.with_message(format!(

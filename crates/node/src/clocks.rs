@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::ReadAgreedTime;
+use barrow_protocol::messages::{ReadAgreedTime, ReadNodeClock};
 use barrow_replica::NodeHandler;
 use barrow_set_client::{CLOCK_STORE_INTERVAL, SetClient};
 use barrow_types::Timestamp;
@@ -20,18 +20,24 @@ const SURVEY_RETRY_DELAY: Duration = Duration::from_millis(200);
 const COUNTING_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// Reads the clocks of each of this node's sets in turn.
+/// Reads the clocks of the cluster, with each of this node's sets in turn.
 pub(crate) async fn survey_peer_clocks(node: Arc<Node>) {
     let (clocks, worker) =
         (&node.cluster.peer_clocks, node.cluster.workers.register_worker("peer-clocks"));
     for index in 0.. {
         let set = node.cluster.get_latest_generation(node.cluster.select_local_set(index).id);
-        let has_answer = worker.track_step(clocks.survey_set(&set)).await;
+        let has_answer = worker.track_step(clocks.survey_nodes(&node.cluster, &set)).await;
         worker.track_step(clocks.resolve_tie(&node.cluster, &set)).await;
         worker.record_run(if has_answer { Ok(()) } else { Err("no peer has reported its clock") });
         let offset = clocks.compare_clocks().find_offset_seconds().unwrap_or(0);
         metrics::gauge!("barrow_clock_offset_seconds").set(offset as f64);
         sleep(if has_answer { SURVEY_INTERVAL } else { SURVEY_RETRY_DELAY }).await;
+    }
+}
+
+impl NodeHandler<ReadNodeClock> for Node {
+    async fn handle_call(self: &Arc<Self>, _: ReadNodeClock) -> Timestamp {
+        self.cluster.environment.get_timestamp()
     }
 }
 

@@ -10,6 +10,7 @@ use barrow_placement::{Expansion, ExpansionNumber};
 use barrow_protocol::StoreError;
 use barrow_protocol::messages::{AnnounceExpansions, ProbeAddedNodes};
 use barrow_replica::NodeHandler;
+use barrow_set_client::{MAX_CLOCK_OFFSET, SetClient};
 use barrow_types::{NodeId, SET_SIZE, SetId};
 use futures::TryFutureExt;
 use futures::future::try_join_all;
@@ -35,6 +36,8 @@ enum JoinError {
     CreatedSet(ExpansionNumber),
     #[error("{caller} cannot reach {cause}")]
     Unreachable { caller: String, cause: String },
+    #[error("the clocks of set {} differ from the cluster's by {offset_seconds:+} s; correct them", set.0)]
+    WrongClocks { set: SetId, offset_seconds: i64 },
 }
 
 impl Node {
@@ -95,6 +98,8 @@ impl Node {
         self.administration.format_added_sets(&list_sets()[first_index..], SET_SIZE).await?;
         if !is_listed {
             self.check_reachability(expansion).await?;
+            try_join_all(list_sets()[first_index..].iter().map(|set| self.check_clocks(set)))
+                .await?;
         }
         let proposal = self.administration.propose_expansion(number, expansion).await?;
         if proposal.is_created_set() {
@@ -102,6 +107,18 @@ impl Node {
         }
         let listed = self.administration.list_expansion(number, &proposal).await?;
         self.administration.activate_expansion(number, listed).await?;
+        Ok(())
+    }
+
+    /// Fails if most clocks of the added `set` are wrong. It would store wrong dates and retentions, and
+    /// the nodes of a large expansion would outvote the correct clocks of the cluster.
+    async fn check_clocks(&self, set: &SetClient) -> Result<(), JoinError> {
+        let cluster_time = self.cluster.read_any_set(async |set| set.read_clock().await).await?;
+        let time = set.read_clock().await?;
+        if time.get_distance(cluster_time) > MAX_CLOCK_OFFSET {
+            let offset_seconds = time.count_seconds_since(cluster_time);
+            return Err(JoinError::WrongClocks { set: set.id, offset_seconds });
+        }
         Ok(())
     }
 

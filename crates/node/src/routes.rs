@@ -49,6 +49,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, CheckWrites>();
     router.add_disk_call::<Replica, ReadClock>();
     router.add_disk_call::<Replica, ReadCountedTime>();
+    router.add_node_call::<ReadNodeClock>();
     router.add_node_call::<ReadAgreedTime>();
     router.add_disk_call::<Replica, VerifyShard>();
     router.add_disk_call::<Replica, ReportCorruptShard>();

@@ -167,7 +167,7 @@ impl Service {
         };
         let cluster = &self.gateway.cluster;
         if !cluster.peer_clocks.has_readings() {
-            cluster.peer_clocks.survey_set(&cluster.get_local_set()).await;
+            cluster.peer_clocks.survey_nodes(cluster, &cluster.get_local_set()).await;
         }
         let authentication = claimed_key.and_then(|claimed_key| {
             authenticate_by_clocks(&cluster.peer_clocks, &mut head, &query, |head, now| {

@@ -15,6 +15,7 @@ use barrow_protocol::StoreError;
 use barrow_protocol::messages::ReadCountedTime;
 use barrow_protocol::records::{CLOCK_REGISTER, ClockRecord};
 use barrow_runtime::{Environment, Stopwatch};
+use barrow_types::version::Feature;
 use barrow_types::{TimeBounds, Timestamp, mark_rare_branch};
 use tokio::time::{Instant, sleep};
 
@@ -223,9 +224,13 @@ impl SetClient {
     ///
     /// Returns the wall clocks' time instead if the two differ by over [`TOLERANCE`], or if the clocks
     /// are behind after an outage. `confirmed_time` may be too early as well, and both would be wrong.
+    ///
+    /// The creation of an access key has the latest count of all sets, so the setback also covers this
+    /// node's counts of `other_sets`.
     pub async fn confirm_clock(
         &self,
         confirmed_time: Timestamp,
+        other_sets: &[SetClient],
     ) -> Result<Result<(), Timestamp>, StoreError> {
         self.read_clock_register().await?;
         let time = self.read_clock().await?;
@@ -239,6 +244,11 @@ impl SetClient {
         let confirm_time = |record: &mut ClockRecord| {
             let elapsed = age.get_elapsed_time();
             let [earlier, later] = [earlier, later].map(|time| time.add_duration(elapsed));
+            if self.has_feature(Feature::CLOCK_SETBACKS) {
+                let counts = other_sets.iter().map(Self::get_counted_time).chain([*record]);
+                let setbacks = counts.map(|it| it.optional.setback + it.time.duration_since(later));
+                record.optional.setback = setbacks.max().unwrap_or_default();
+            }
             record.confirm_time(earlier, later);
         };
         self.change_counted_time(confirm_time).await?;

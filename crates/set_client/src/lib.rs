@@ -56,7 +56,7 @@ pub use health::{
     compute_rate_ratio, is_lagging,
 };
 pub use old_disks::{OldDiskSearch, SilentDisk};
-pub use peer_clocks::PeerClocks;
+pub use peer_clocks::{MAX_CLOCK_OFFSET, PeerClocks};
 pub use read::window::MAX_WINDOW_BYTES;
 pub use read::{ObjectStream, PartCheck};
 pub use rebuild::claims::{Rebuild, RebuildOutcome};

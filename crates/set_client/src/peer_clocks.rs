@@ -10,11 +10,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use barrow_protocol::messages::{ReadAgreedTime, ReadClock};
+use barrow_protocol::messages::{ReadAgreedTime, ReadClock, ReadNodeClock};
 use barrow_runtime::Environment;
+use barrow_types::version::Feature;
 use barrow_types::{MemberSet, NodeId, Timestamp};
-use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,8 +28,10 @@ use crate::counted_time::TOLERANCE;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Smaller differences between clocks cannot be measured.
 const RESOLUTION: Duration = REPLY_TIMEOUT.saturating_mul(2);
+/// A survey asks this many nodes outside its set, so that those outvote the set in a large cluster.
+const MAX_OTHER_NODE_COUNT: usize = 48;
 /// A node whose clock is further from the median is reported.
-const MAX_OFFSET: Duration = Duration::from_mins(1);
+pub const MAX_CLOCK_OFFSET: Duration = Duration::from_mins(1);
 /// A node that has left the rotation gets no more requests, so their evidence has to expire.
 const EVIDENCE_LIFETIME: Duration = Duration::from_mins(10);
 /// Clients that agree with this node outweigh one that contradicted it this long ago.
@@ -76,6 +80,24 @@ fn find_median(times: &[Timestamp]) -> Result<Timestamp, (Timestamp, Timestamp)>
     if upper.get_distance(lower) > RESOLUTION { Err((lower, upper)) } else { Ok(upper) }
 }
 
+/// Returns the peers without a member of `set` that a survey asks.
+fn select_other_nodes(cluster: &Cluster, set: &SetClient) -> Vec<NodeId> {
+    /// 2^32 divided by the golden ratio. The lowest products are spread evenly over the ids without a
+    /// period, so every rack and every expansion gets its share of the sample.
+    const HASH_FACTOR: u32 = 0x9E37_79B9;
+    let member_nodes = Vec::from_iter(MemberSet::ALL.iter().map(|it| set.get_disk(it).node));
+    let mut nodes = Vec::from_iter(cluster.get_map().list_nodes());
+    nodes.retain(|&node| {
+        cluster.versions.has_feature(Feature::NODE_CLOCKS)
+            && node != cluster.node
+            && !member_nodes.contains(&node)
+            && !cluster.is_node_removed(node)
+    });
+    nodes.sort_by_key(|node| node.0.wrapping_sub(cluster.node.0).wrapping_mul(HASH_FACTOR));
+    nodes.truncate(MAX_OTHER_NODE_COUNT);
+    nodes
+}
+
 /// What the clocks show at one instant. The peers' are advanced by the monotonic clock, so a jump of
 /// this node's shows at once.
 pub struct ClockComparison {
@@ -93,7 +115,7 @@ impl ClockComparison {
 
     /// Returns how many seconds this node is ahead of its peers, unless that is tolerable.
     pub fn find_offset_seconds(&self) -> Option<i64> {
-        (self.local.get_distance(self.median) > MAX_OFFSET)
+        (self.local.get_distance(self.median) > MAX_CLOCK_OFFSET)
             .then(|| self.local.count_seconds_since(self.median))
     }
 }
@@ -103,15 +125,23 @@ impl PeerClocks {
         Self { environment, state: Mutex::default() }
     }
 
-    /// Reads the clocks of the other nodes of `set`. Returns whether any has answered.
-    pub async fn survey_set(&self, set: &SetClient) -> bool {
+    /// Reads the clocks of the peers in `set` and outside it. Returns whether any has answered.
+    ///
+    /// The nodes of one expansion share their sets only with each other, and often a wrong clock too.
+    pub async fn survey_nodes(&self, cluster: &Cluster, set: &SetClient) -> bool {
         let peers: MemberSet = MemberSet::ALL.iter().filter(|&it| !set.is_local(it)).collect();
         let requested_at = Instant::now();
-        let replies = set.call_members(peers, &ReadClock).take_until(sleep(REPLY_TIMEOUT));
-        let readings = replies.filter_map(|(member, reply)| async move {
-            let reading = Reading(reply.ok()?.value, Instant::now());
-            (reading.1 - requested_at <= REPLY_TIMEOUT)
-                .then(|| (set.get_disk(member).node, reading))
+        let member_times = set
+            .call_members(peers, &ReadClock)
+            .map(|(member, reply)| (set.get_disk(member).node, reply.map(|it| it.value)));
+        let read_clock = |node| cluster.call_node(node, &ReadNodeClock).map(move |it| (node, it));
+        let other_times = FuturesUnordered::from_iter(
+            select_other_nodes(cluster, set).into_iter().map(read_clock),
+        );
+        let replies = stream::select(member_times, other_times).take_until(sleep(REPLY_TIMEOUT));
+        let readings = replies.filter_map(|(node, reply)| async move {
+            let reading = Reading(reply.ok()?, Instant::now());
+            (reading.1 - requested_at <= REPLY_TIMEOUT).then_some((node, reading))
         });
         let readings: BTreeMap<_, _> = readings.collect().await;
         let has_answer = !readings.is_empty();

@@ -26,6 +26,10 @@ pub struct Feature {
 }
 
 impl Feature {
+    /// The call `ReadNodeClock`.
+    pub const NODE_CLOCKS: Self = Self { first_version: 6 };
+    /// The clock record has the sum of its setbacks.
+    pub const CLOCK_SETBACKS: Self = Self { first_version: 6 };
     /// The marker of a drain's copy names the generation of its set.
     pub const COPY_GENERATIONS: Self = Self { first_version: 6 };
     /// The message that erases the old data of one set, on a disk of any set.

@@ -13,7 +13,12 @@ use crate::{Cluster, Node, wait_until};
 impl Cluster {
     /// Adds `node_count` nodes like the first, and returns once their sets take keys.
     pub async fn expand_cluster(&mut self, node_count: usize) -> Result<()> {
-        let arguments = self.start_expansion(node_count).await?;
+        self.expand_cluster_with(node_count, &[]).await
+    }
+
+    /// Like [`Self::expand_cluster`], with further `options` of the command.
+    pub async fn expand_cluster_with(&mut self, node_count: usize, options: &[&str]) -> Result<()> {
+        let arguments = self.start_expansion_with(node_count, options).await?;
         self.run_command(&arguments.iter().map(String::as_str).collect::<Vec<_>>()).await.map(drop)
     }
 
@@ -24,8 +29,7 @@ impl Cluster {
 
     /// Adds one node whose disks are all spares, and returns once it has joined.
     pub async fn add_spare_node(&mut self) -> Result<()> {
-        let arguments = self.start_expansion_with(1, &["--as-spares"]).await?;
-        self.run_command(&arguments.iter().map(String::as_str).collect::<Vec<_>>()).await.map(drop)
+        self.expand_cluster_with(1, &["--as-spares"]).await
     }
 
     async fn start_expansion_with(

@@ -111,6 +111,21 @@ async fn node_with_a_wrong_clock_serves_valid_requests_and_leaves_the_rotation()
     Ok(())
 }
 
+#[tokio::test]
+async fn added_nodes_whose_clocks_are_all_wrong_follow_the_cluster() -> Result<()> {
+    let builder = configure_cluster().with_nodes(6).with_disks_per_node(4);
+    let (mut cluster, client) = start_cluster_with(builder).await?;
+    client.put_object(BUCKET, "master", "content").await?;
+    cluster.expand_cluster_with(3, &["--accept-lower-tolerance"]).await?;
+    cluster.kill_nodes(6..9).await?;
+    install_clock_files(&mut cluster)?;
+    (6..9).try_for_each(|index| set_clock_offset(&cluster, index, "-2h"))?;
+    cluster.start_nodes(6..9).await?;
+    wait_for_status_text(&cluster, "node6: clock differs").await?;
+    wait_for_url_response(&cluster, 6, 0, &["200 OK"]).await?;
+    wait_for_url_response(&cluster, 6, -2, &["its clock"]).await
+}
+
 /// Another site computes from this header when its writes expire, within seconds.
 #[tokio::test]
 async fn date_header_ignores_a_small_error_of_one_clock() -> Result<()> {

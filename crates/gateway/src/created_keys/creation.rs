@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use barrow_config::{BucketRights, Secret};
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{AccessKeyRecord, ClockTimes, DECIDING_SET, KeyDefinition};
+use barrow_protocol::records::{
+    AccessKeyRecord, ClockRecord, ClockTimes, DECIDING_SET, KeyDefinition,
+};
 use barrow_set_client::SetClient;
 use barrow_types::mark_rare_branch;
 use futures::future::try_join_all;
@@ -105,7 +107,8 @@ impl Gateway {
     ) -> Result<ClockTimes, KeyCreationError> {
         try_join_all(sets.iter().map(|set| self.initialize_counted_time(set, sets, &[]))).await?;
         let wall = clock_set.read_clock().await?;
-        let counted = sets.iter().filter_map(|set| set.get_counted_time().get_time()).max();
+        let add_setback = |it: ClockRecord| Some(it.get_time()?.add_duration(it.optional.setback));
+        let counted = sets.iter().map(SetClient::get_counted_time).filter_map(add_setback).max();
         Ok(ClockTimes { wall, counted: counted.ok_or(KeyCreationError::NoCountedTime)? })
     }
 }

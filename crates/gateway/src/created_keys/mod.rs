@@ -184,15 +184,15 @@ impl Gateway {
         let Some((counted, outliers)) = self.find_counted_time().zip(clocks.outliers) else {
             return ExpiryState::Unknown;
         };
-        let evaluate_at =
-            |wall| definition.evaluate_expiry(ClockTimes { wall, counted: counted.time });
+        let evaluate_at = |wall| evaluate_expiry_at(definition, wall, counted);
         let is_disputed = || outliers.iter().any(|&time| evaluate_at(time) == ExpiryState::Valid);
         match evaluate_at(clocks.median) {
             // The median may be the wrong clock, and a 403 would make the client give up.
             ExpiryState::Expired if is_disputed() => ExpiryState::Unknown,
             ExpiryState::Valid
                 if may_have_expired_in_outage(definition, counted)
-                    || (definition.created.counted <= counted.optional.confirmation.time
+                    || (get_counted_creation(definition, counted)
+                        <= counted.optional.confirmation.time
                         && has_expired_by_latest_time(definition, counted))
                     || self.may_have_expired_on_other_set(definition, counted, clocks.median) =>
             {
@@ -210,11 +210,10 @@ impl Gateway {
         counted: ClockRecord,
         wall: Timestamp,
     ) -> bool {
-        let may_have_expired = |set: &SetClient| match set.get_counted_time().get_time() {
-            Some(counted) => {
-                definition.evaluate_expiry(ClockTimes { wall, counted }) != ExpiryState::Valid
-            }
-            None => {
+        let may_have_expired = |set: &SetClient| {
+            if set.has_counted_time() {
+                evaluate_expiry_at(definition, wall, set.get_counted_time()) != ExpiryState::Valid
+            } else {
                 has_expired_by_outage_lead(definition, counted)
                     || has_expired_by_latest_time(definition, counted)
             }
@@ -241,12 +240,25 @@ impl Gateway {
     }
 }
 
+fn evaluate_expiry_at(
+    definition: &KeyDefinition,
+    wall: Timestamp,
+    counted: ClockRecord,
+) -> ExpiryState {
+    definition.evaluate_expiry(ClockTimes { wall, counted: counted.time }, counted.optional.setback)
+}
+
+fn get_counted_creation(definition: &KeyDefinition, counted: ClockRecord) -> Timestamp {
+    definition.get_creation_times(counted.optional.setback).counted
+}
+
 /// Returns whether the key has expired if the wall clocks were right at the end of an outage. The
 /// `counted` time omits the outage, so it cannot reveal that they have since been set back by less.
 fn may_have_expired_in_outage(definition: &KeyDefinition, counted: ClockRecord) -> bool {
     let Some(outages) = counted.optional.outages else { return false };
     // A restart of all members loses up to `CLOCK_STORE_INTERVAL` of the counted time.
-    definition.created.counted <= outages.last_time.add_duration(CLOCK_STORE_INTERVAL)
+    get_counted_creation(definition, counted)
+        <= outages.last_time.add_duration(CLOCK_STORE_INTERVAL)
         && has_expired_by_outage_lead(definition, counted)
 }
 
@@ -259,6 +271,6 @@ fn has_expired_by_outage_lead(definition: &KeyDefinition, counted: ClockRecord) 
 
 /// Returns whether the key has expired if `counted` still omits all that its last confirmation has left open.
 fn has_expired_by_latest_time(definition: &KeyDefinition, counted: ClockRecord) -> bool {
-    let age = counted.get_latest_time().duration_since(definition.created.counted);
+    let age = counted.get_latest_time().duration_since(get_counted_creation(definition, counted));
     definition.lifetime.is_some_and(|lifetime| age >= lifetime)
 }

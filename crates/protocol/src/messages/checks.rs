@@ -40,6 +40,15 @@ impl DiskCall for ReadClock {
     type Reply = Timestamp;
 }
 
+/// Asks for the wall clock of a node that need not share a set with the caller.
+#[derive(Serialize, Deserialize)]
+pub struct ReadNodeClock;
+
+impl NodeCall for ReadNodeClock {
+    const METHOD: &str = "node.read_clock";
+    type Reply = Timestamp;
+}
+
 /// Asks for the latest time on which the node has seen most clocks agree, advanced by its monotonic
 /// clock, or else for its wall clock.
 #[derive(Serialize, Deserialize)]

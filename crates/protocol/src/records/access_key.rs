@@ -43,6 +43,7 @@ pub struct KeyDefinition {
     pub buckets: BucketRights,
     /// The admin key that has created this one.
     pub creator: String,
+    /// Its counted time includes the [setback](super::ClockFields::setback).
     pub created: ClockTimes,
     /// `None` for a key that never expires.
     pub lifetime: Option<Duration>,
@@ -76,13 +77,19 @@ impl KeyDefinition {
         self.lifetime.map(|lifetime| self.created.wall.add_duration(lifetime))
     }
 
+    /// Returns the time of the creation by a count that has since been moved back to `setback`.
+    pub fn get_creation_times(&self, setback: Duration) -> ClockTimes {
+        ClockTimes { counted: self.created.counted.subtract_duration(setback), ..self.created }
+    }
+
     /// A key has expired once its lifetime has passed on either clock. After the wall clocks were set
     /// back, only the counted time remains, and that may have missed an outage.
-    pub fn evaluate_expiry(&self, now: ClockTimes) -> ExpiryState {
+    pub fn evaluate_expiry(&self, now: ClockTimes, setback: Duration) -> ExpiryState {
         let Some(lifetime) = self.lifetime else { return ExpiryState::Valid };
-        let wall_age = now.wall.duration_since(self.created.wall);
-        let counted_age = now.counted.duration_since(self.created.counted);
-        let added_lag = now.get_wall_clock_lag().saturating_sub(self.created.get_wall_clock_lag());
+        let created = self.get_creation_times(setback);
+        let wall_age = now.wall.duration_since(created.wall);
+        let counted_age = now.counted.duration_since(created.counted);
+        let added_lag = now.get_wall_clock_lag().saturating_sub(created.get_wall_clock_lag());
         if wall_age.max(counted_age) >= lifetime {
             ExpiryState::Expired
         } else if added_lag > MAX_WALL_CLOCK_LAG + counted_age / DRIFT_DIVISOR {
@@ -164,7 +171,8 @@ mod tests {
             ("corrected clocks, the end", (400 * DAY, 100 * DAY), (110 * DAY, 110 * DAY), Expired),
             ("clocks that stay behind", (50 * DAY, 100 * DAY), (55 * DAY, 105 * DAY), Valid),
         ] {
-            let actual = define_key(1, created).evaluate_expiry(convert_seconds(now));
+            let actual =
+                define_key(1, created).evaluate_expiry(convert_seconds(now), Duration::ZERO);
             assert_eq!(actual, expected, "{case}");
         }
     }

@@ -32,6 +32,9 @@ barrow_types::optional_fields! {
         70 => pub outages: Option<Outages>,
         71 => pub corrections: StartCorrections,
         72 => pub confirmation: Confirmation,
+        /// How far confirmations have moved the count back in total. The age of an access key must not
+        /// fall, so its creation is stored as the sum of the count and this.
+        73 => pub setback: Duration,
     }
 }
 

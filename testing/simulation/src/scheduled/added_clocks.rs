@@ -21,6 +21,13 @@ fn added_set_counts_from_the_time_of_the_earlier_sets() -> Result<()> {
                 world.start_node(node);
                 world.set_wrong_clock(node, offset_days * DAY_MS);
             }
+            sleep(Duration::from_mins(2)).await;
+            let added_node = world.get_endpoint(world.nodes[3]).node;
+            assert_eq!(added_node.cluster.count_active_sets(), 1);
+            let error = added_node.get_join_error().unwrap_or_default();
+            assert!(error.contains("the clocks of set 1 differ"), "{error}");
+            // The set joins once the other clocks have the same error.
+            world.nodes[..3].iter().for_each(|&it| world.set_wrong_clock(it, offset_days * DAY_MS));
             wait_until("the added set is active", async || Ok(check_membership(world))).await?;
             let set = world.get_endpoint(world.nodes[0]).node.cluster.get_set(world.sets[1].id);
             let bounds = set.read_time_bounds().await?;

@@ -74,7 +74,10 @@ fn one_wrong_clock_neither_ends_a_retention_nor_expires_anything() -> Result<()>
         }
         sleep(LIFECYCLE_DAY).await;
         let time = Timestamp(world.get_timestamp().0.saturating_add_signed(2 * DAY_MS));
-        assert_eq!(endpoint.node.cluster.get_local_set().confirm_clock(time).await, Ok(Ok(())));
+        assert_eq!(
+            endpoint.node.cluster.get_local_set().confirm_clock(time, &[]).await,
+            Ok(Ok(()))
+        );
         sleep(2 * LIFECYCLE_DAY).await;
         gateway.delete_object(locked, deletion, None).await?;
         assert_eq!(
@@ -144,7 +147,10 @@ async fn check_periods_after_outage(
     };
     let confirm_clocks = async |offset_days: i64| {
         let time = Timestamp(world.get_timestamp().0.saturating_add_signed(offset_days * DAY_MS));
-        assert_eq!(get_gateway().cluster.get_local_set().confirm_clock(time).await, Ok(Ok(())));
+        assert_eq!(
+            get_gateway().cluster.get_local_set().confirm_clock(time, &[]).await,
+            Ok(Ok(()))
+        );
         sleep(2 * LIFECYCLE_DAY).await;
     };
     let begin_periods = async |name: &str| {
@@ -228,7 +234,7 @@ fn early_confirmation_shortens_no_period_and_prolongs_no_key() -> Result<()> {
         let mut periods = vec![begin_period().await?];
         set_clocks(0).await;
         let early_time = world.get_timestamp().subtract_duration(Duration::from_secs(150));
-        assert_eq!(get_set().confirm_clock(early_time).await, Ok(Ok(())));
+        assert_eq!(get_set().confirm_clock(early_time, &[]).await, Ok(Ok(())));
         let later_key = create_key();
 
         set_clocks(-100_000).await;
@@ -238,7 +244,7 @@ fn early_confirmation_shortens_no_period_and_prolongs_no_key() -> Result<()> {
         set_clocks(0).await;
         assert_eq!(sleep_until_age(&later_key, LIFETIME - margin).await, ExpiryState::Valid);
 
-        assert_eq!(get_set().confirm_clock(world.get_timestamp()).await, Ok(Ok(())));
+        assert_eq!(get_set().confirm_clock(world.get_timestamp(), &[]).await, Ok(Ok(())));
         let bounds = get_set().read_time_bounds().await?;
         assert!(bounds.latest.duration_since(bounds.earliest) < margin, "{bounds:?}");
         for (true_start, start) in periods {

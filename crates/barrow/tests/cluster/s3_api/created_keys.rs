@@ -1,7 +1,7 @@
 //! `barrow admin create-key` and `list-keys`.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use barrow_client::{Client, Content, Method, Request};
@@ -287,6 +287,51 @@ async fn clocks_that_are_set_back_revive_no_key_on_a_set_that_counts_behind() ->
     let deadline = Instant::now() + Duration::from_secs(8);
     while Instant::now() < deadline {
         assert_ne!(key.read_object(&cluster, 4).await?, "OK");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn confirmation_that_moves_a_count_back_revives_no_key() -> Result<()> {
+    let (mut cluster, admin) = start_cluster_with(configure_one_set()).await?;
+    admin.put_object(BUCKET, KEY, "content").await?;
+    cluster.expand_cluster(4).await?;
+    cluster.kill_nodes(0..8).await?;
+    install_clock_files(&mut cluster)?;
+    let set_clocks =
+        |offset| (0..8).try_for_each(|index| set_clock_offset(&cluster, index, offset));
+    // Only the count of set 0 gets ahead, as if it had been formatted with these clocks.
+    set_clocks("+10m")?;
+    cluster.start_nodes(0..4).await?;
+    wait_until("the confirmation fails only on set 1", || async {
+        let command = format!("admin confirm-clock {}", format_time(600));
+        Ok(run_command(&cluster, &command).await?.1.contains("set 1"))
+    })
+    .await?;
+    cluster.start_nodes(4..8).await?;
+    cluster.wait_until_healthy().await?;
+    let earlier_key = CreatedKey::create(&cluster, "earlier", &["--expires", "1h"]).await?;
+    let key = CreatedKey::create(&cluster, "vendor", &["--expires", "2s"]).await?;
+    wait_until("the key expires", || async { Ok(key.read_object(&cluster, 0).await? == REFUSAL) })
+        .await?;
+
+    set_clocks("+0")?;
+    wait_until("the correct time is confirmed", || async {
+        let time = humantime::format_rfc3339(SystemTime::now()).to_string();
+        Ok(cluster.run_command(&["admin", "confirm-clock", &time]).await.is_ok())
+    })
+    .await?;
+    let later_key = CreatedKey::create(&cluster, "later", &["--expires", "5m"]).await?;
+    // A node that keeps running reads the register only once a minute.
+    for index in [0, 4] {
+        cluster.kill_node(index).await?;
+        cluster.start_node(index).await?;
+        for valid_key in [&earlier_key, &later_key] {
+            let is_accepted =
+                || async { Ok(valid_key.read_object(&cluster, index).await? == "OK") };
+            wait_until("a valid key works", is_accepted).await?;
+        }
+        assert_eq!(key.read_object(&cluster, index).await?, REFUSAL, "node {index}");
     }
     Ok(())
 }
