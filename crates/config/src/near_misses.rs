@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use barrow_types::{NodeId, is_valid_bucket_name};
 
 use crate::characters::{describe_character, escape_invisible, is_invisible, normalize_rack_name};
-use crate::{Config, NodeConfig};
+use crate::{Config, NodeConfig, Secret};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Severity {
@@ -73,6 +73,7 @@ impl Config {
         self.check_node_names(&mut near_misses);
         self.check_paths(&mut near_misses);
         self.check_access_keys(&mut near_misses);
+        self.check_secrets(&mut near_misses);
         for domain in &self.s3.domains {
             let reason = "ends with '.', so it matches no request";
             let reason = domain.ends_with('.').then(|| reason.to_owned());
@@ -180,16 +181,43 @@ impl Config {
                     check_key_pattern(key_pattern),
                 );
             }
-
-            // Whoever needs the secret reports that it is unreadable.
-            let Ok(loaded_key) = access_key.load_key(index) else { continue };
-            let mut characters = loaded_key.secret.expose_value().chars();
-            let reason = characters
-                .find(|&character| is_invisible(character))
-                .map(|character| format!("the secret contains {}", describe_character(character)));
-            let key = format!("access_keys[{index}].secret");
-            near_misses.add_value(Severity::Warning, &key, &access_key.secret, reason);
         }
+    }
+
+    /// Whoever needs a secret reports that it is unreadable.
+    fn check_secrets(&self, near_misses: &mut NearMisses) {
+        let secrets = self.load_cluster_secrets().ok();
+        if secrets.is_some_and(|it| it.to_array().into_iter().any(Secret::has_comment)) {
+            let reason = "a comment is part of the secret; replace it with `barrow cluster \
+                          rotate-secret`";
+            let source = &self.cluster.secret;
+            near_misses.add_value(Severity::Error, "cluster.secret", source, Some(reason.into()));
+        }
+        let access_keys = self.access_keys.iter().enumerate();
+        let sources = access_keys
+            .map(|(index, it)| (format!("access_keys[{index}].secret"), &it.secret))
+            .chain(self.targets.list_secrets());
+        for (key, source) in sources {
+            if let Ok(secret) = source.read_foreign_secret(&key)
+                && let Some((severity, reason)) = check_secret(&secret)
+            {
+                near_misses.add_value(severity, &key, source, Some(reason));
+            }
+        }
+    }
+}
+
+/// The other side must have exactly the same secret.
+fn check_secret(secret: &Secret) -> Option<(Severity, String)> {
+    let value = secret.expose_value();
+    let is_quoted = ['"', '\''].iter().any(|&it| value.starts_with(it) && value.ends_with(it));
+    if secret.has_comment() {
+        Some((Severity::Error, "a comment is part of the secret; remove it".to_owned()))
+    } else if is_quoted {
+        Some((Severity::Warning, "its quotes are part of the secret".to_owned()))
+    } else {
+        let character = value.chars().find(|&it| is_invisible(it) || it == ' ')?;
+        Some((Severity::Warning, format!("the secret contains {}", describe_character(character))))
     }
 }
 

@@ -9,6 +9,7 @@ use crate::error::InvalidValue;
 use crate::read_text_file;
 
 const MIN_SECRET_LENGTH: usize = 16;
+const COMMENT_MARKERS: [&str; 3] = ["#", ";", "//"];
 /// Starts the secret of every created key, so that a node can keep one out of its logs without
 /// knowing the key.
 pub const CREATED_SECRET_PREFIX: &str = "barrow-sk-";
@@ -24,6 +25,15 @@ impl Secret {
 
     pub fn expose_value(&self) -> &str {
         &self.0
+    }
+
+    /// Returns whether some of the value looks like a comment or a title.
+    pub(crate) fn has_comment(&self) -> bool {
+        let words = Vec::from_iter(self.0.split_whitespace());
+        let is_marked =
+            COMMENT_MARKERS.iter().any(|it| self.0.starts_with(it) || words.contains(it));
+        is_marked && words.len() > 1
+            || self.0.lines().any(|it| is_ambiguous_line(it.trim(), &self.0))
     }
 }
 
@@ -54,8 +64,18 @@ impl ClusterSecrets {
     /// Returns the content of a file that has these secrets.
     pub fn to_file_text(&self) -> String {
         let next = self.next.as_ref().map(|next| format!("\n{}\n", next.0)).unwrap_or_default();
-        format!("{}\n{next}", self.current.0)
+        let text = format!("{}\n{next}", self.current.0);
+        let format_line = |line| match is_ambiguous_line(line, &text) {
+            true => format!("\"{line}\"\n"),
+            false => format!("{line}\n"),
+        };
+        text.lines().map(format_line).collect()
     }
+}
+
+/// Returns whether `line` of `text` may be a comment or a title as well as a secret.
+fn is_ambiguous_line(line: &str, text: &str) -> bool {
+    line.contains(char::is_whitespace) && text.trim().contains('\n')
 }
 
 impl From<Secret> for ClusterSecrets {
@@ -95,10 +115,22 @@ impl SecretSource {
     }
 
     /// Reads one or two secrets. An empty line separates them, because one secret may have several
-    /// lines, as `openssl rand -base64` prints it.
+    /// lines, as `openssl rand -base64` prints it. Beside other lines, one with a space needs double
+    /// quotes. It would otherwise turn a comment into a secret that anyone can guess.
     pub(crate) fn read_cluster_secrets(&self, key: &str) -> Result<ClusterSecrets, InvalidValue> {
-        let text = self.read_secret(key)?;
-        let lines: Vec<_> = text.0.lines().map(str::trim).collect();
+        let text = self.read_text(key)?;
+        self.create_secret(key, text.trim())?;
+        let mut lines: Vec<_> = text.lines().map(str::trim).collect();
+        for (line, number) in lines.iter_mut().zip(1..).filter(|it| is_ambiguous_line(it.0, &text))
+        {
+            *line = line.strip_prefix('"').and_then(|it| it.strip_suffix('"')).ok_or_else(|| {
+                let reason = format!(
+                    "line {number} has a space, and the file takes no comments; remove that line, \
+                     or put it in double quotes if the cluster needs it as a secret"
+                );
+                InvalidValue::new(key, self, reason)
+            })?;
+        }
         let paragraphs = lines.split(|line| line.is_empty()).filter(|lines| !lines.is_empty());
         let mut secrets = paragraphs.map(|lines| self.create_secret(key, &lines.join("\n")));
         match (secrets.next(), secrets.next(), secrets.next()) {

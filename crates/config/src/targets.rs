@@ -109,6 +109,15 @@ impl TargetsConfig {
         })
     }
 
+    /// Returns each secret with its key in the file.
+    pub(crate) fn list_secrets(&self) -> impl Iterator<Item = (String, &SecretSource)> {
+        let webhooks = (self.webhooks.iter()).filter_map(|(name, it)| {
+            Some((format!("webhooks.{name}.secret"), it.secret.as_ref()?))
+        });
+        let remotes = self.remotes.iter();
+        webhooks.chain(remotes.map(|(name, it)| (format!("remotes.{name}.secret"), &it.secret)))
+    }
+
     pub(crate) fn load_secrets(&self) -> Result<LoadedTargets, InvalidValue> {
         let mut loaded = LoadedTargets::default();
         for (name, webhook) in &self.webhooks {

@@ -48,6 +48,12 @@ pub fn generate_secret() -> Secret {
     Secret::new(Alphanumeric.sample_string(&mut rand::rng(), SECRET_LENGTH))
 }
 
+/// Returns whether [`generate_secret`] can have returned `secret`.
+pub fn has_generated_form(secret: &Secret) -> bool {
+    let value = secret.expose_value();
+    value.len() == SECRET_LENGTH && value.bytes().all(|byte| byte.is_ascii_alphanumeric())
+}
+
 pub fn read_file(path: &Path) -> Result<String> {
     read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -8,7 +8,7 @@ use barrow_config::{ClusterSecrets, Config};
 use clap::Args;
 use futures::future::join_all;
 
-use super::files::{FileMode, generate_secret, write_file};
+use super::files::{FileMode, generate_secret, has_generated_form, write_file};
 use crate::ConfigArgument;
 use crate::admin::AdminClient;
 
@@ -40,7 +40,12 @@ pub async fn run_rotation(arguments: RotationArguments) -> Result<()> {
         encryption.context("the created access keys still need the old secret")?;
         "has only the new secret. Copy it to each node and reload the node."
     } else {
-        secrets.next.get_or_insert_with(generate_secret);
+        ensure!(
+            has_generated_form(secrets.next.get_or_insert_with(generate_secret)),
+            "{} has a second secret that this command has not generated; remove the text after its \
+             empty line, or copy the file to each node and continue with --finish",
+            path.display()
+        );
         "has the old and a new secret. Copy it to each node and reload the node.\n\
          Then repeat this command with --finish."
     };

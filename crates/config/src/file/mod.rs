@@ -166,7 +166,7 @@ pub struct Config {
     pub s3: S3Config,
     pub faults: FaultsConfig,
     pub store: StoreConfig,
-    targets: TargetsConfig,
+    pub(crate) targets: TargetsConfig,
     pub(crate) access_keys: Vec<AccessKeyConfig>,
     section_digests: BTreeMap<String, SectionDigest>,
 }
