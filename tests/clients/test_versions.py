@@ -1,4 +1,4 @@
-"""The restore of a deleted and of an overwritten master in docs/backup.md, with stock clients."""
+"""The restore of a deleted and of an overwritten master, with stock clients."""
 
 import filecmp
 

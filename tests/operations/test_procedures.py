@@ -1,6 +1,7 @@
 """The documented procedures, as they are printed. Each test first follows deployment.md."""
 
 import json
+import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -221,7 +222,8 @@ def test_masters_are_migrated_backed_up_and_restored(site):
 
         site.run_section("backup.md#back-up")
         upload_master(s3, "masters", MASTER_KEY, b"later")
-        _, check, _ = split_commands(*read_blocks("backup.md#back-up"))
+        _, list_recent_keys, check, _ = split_commands(*read_blocks("backup.md#back-up"))
+        site.run_commands(list_recent_keys)
         assert "1 differences found" in site.try_command(check)[1]
         upload_master(s3, "masters", "replaced.mov", b"draft")
         site.run_section("backup.md#back-up")
@@ -231,28 +233,61 @@ def test_masters_are_migrated_backed_up_and_restored(site):
         assert read_object(s3, "masters", MASTER_KEY) == b"later"
         assert read_object(s3, "masters", "replaced.mov") == b"newer than the backup"
 
+        # Only the restored master is younger than the limit, and its backup is older.
+        s3.delete_object(Bucket="masters", Key=MASTER_KEY)
+        limit = mark_time()
+        site.run_section("backup.md#after-the-loss-of-the-site")
+        site.run_section("backup.md#back-up", {"--max-age 2d": f"--max-age {limit}"})
+        assert (site.workstation / "recent.txt").read_text() == f"{MASTER_KEY}\n"
+
+
+def test_migration_follows_symbolic_links(site):
+    site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
+    copy, check, _ = split_commands(*read_blocks("backup.md#migrate-in"))
+    site.run_commands("mkdir source volume && echo master > volume/a.mov")
+    site.run_commands("ln -s ../volume source/show && ln -s ../volume/a.mov source/b.mov")
+    site.run_commands(copy + check, {"old:masters": "source"})
+    for key in ["show/a.mov", "b.mov"]:
+        assert read_object(site.create_client(), "masters", key) == b"master\n"
+    site.run_commands("ln -s ../unmounted source/other")
+    for command in [copy, check]:
+        assert site.try_command(command.replace("old:masters", "source"))[0] != 0
+
 
 def test_deleted_and_overwritten_masters_are_restored(site):
     s3 = site.create_client()
-    site.add_rclone_remote("barrow", site.endpoint, site.admin_key)
     blocks = read_blocks("backup.md#restore-a-deleted-or-overwritten-master")
-    find_version, delete_version, copy, list_versions, download = split_commands("".join(blocks))
-    bracket_key = "film/cut [v2].mov"
-    other_keys = ["film/trailer/master.mov", "film/master.mov.old", "film/cut v.mov", "master.mov"]
-    for key in [MASTER_KEY, bracket_key, *other_keys]:
+    find_version, delete_version, function, restore, list_versions, download = split_commands(
+        "".join(blocks)
+    )
+    site.run_commands(function, {"1 << 30": "5 << 20"})
+    other_keys = ["film/trailer/master.mov", "film/master.mov.old", "master.mov"]
+    for key in [MASTER_KEY, *other_keys]:
         upload_master(s3, "masters", key, b"right")
-    restore_time = mark_time()
     s3.delete_object(Bucket="masters", Key=MASTER_KEY)
     site.run_commands(delete_version, {"ID": site.run_commands(find_version).strip()})
     assert read_object(s3, "masters", MASTER_KEY) == b"right"
 
-    for key in [MASTER_KEY, bracket_key, *other_keys]:
+    # The wrong upload has the size and the metadata of the right one.
+    for key in [MASTER_KEY, *other_keys]:
         upload_master(s3, "masters", key, b"later")
-    site.run_commands(copy, {PRINTED_TIME: restore_time})
-    site.run_commands(copy, {PRINTED_TIME: restore_time, "master.mov": r"cut \[v2\].mov"})
-    assert {read_object(s3, "masters", key) for key in [MASTER_KEY, bracket_key]} == {b"right"}
+    version_id, date, _ = site.run_commands(list_versions).splitlines()[-1].split()
+    site.run_commands(restore, {PRINTED_TIME: date})
+    assert read_object(s3, "masters", MASTER_KEY) == b"right"
     assert {read_object(s3, "masters", key) for key in other_keys} == {b"later"}
-    names = site.run_commands(list_versions).split()
-    oldest_name = min(name for name in names if name.startswith("master-v"))
-    site.run_commands(download, {"master-v2027-01-08-114600-123.mov": oldest_name})
-    assert (site.workstation / oldest_name).read_bytes() == b"right"
+    site.run_commands(download, {"ID": version_id})
+    assert (site.workstation / "master.mov").read_bytes() == b"right"
+    for name, count in [("1999", 0), (date[:2], 3)]:
+        with pytest.raises(AssertionError, match=f"{count} versions match"):
+            site.run_commands(restore, {PRINTED_TIME: name})
+
+    key, tags = "-cut [v2] 100%?\xe9+.mov", [{"Key": "show", "Value": "a + b"}]
+    headers = {"ContentType": "video/mp4", "CacheControl": "no-store", "Metadata": {"mtime": "1"}}
+    target = {"Bucket": "masters", "Key": key}
+    for content in [b"", random.randbytes((10 << 20) + 1)]:
+        reply = s3.put_object(**target, **headers, Body=content, Tagging="show=a%20%2B%20b")
+        s3.delete_object(**target)
+        site.run_commands(restore, {MASTER_KEY: f"'{key}'", PRINTED_TIME: reply["VersionId"]})
+        restored = s3.get_object(**target)
+        assert restored["Body"].read() == content and headers.items() <= restored.items()
+        assert s3.get_object_tagging(**target)["TagSet"] == tags

@@ -1,6 +1,6 @@
-"""The `version_at` command of backup.md restores a master that is above rclone's copy cutoff. Its headers must return too.
+"""The function of backup.md restores a master that is above rclone's copy cutoff. Its headers must return too.
 
-The cutoff, by default 4.656 GiB, is lowered to 5 MiB for a master of 12 MiB. The control run keeps the default.
+The cutoff, by default 4.656 GiB, and the function's part size are lowered to 5 MiB for a master of 12 MiB. The control run keeps the default.
 """
 
 import os
@@ -28,6 +28,7 @@ with Cluster(arguments.program, 21000, 4, 3) as cluster:
     command = read_blocks("backup.md", "Restore a deleted or overwritten master")[1].split("\n\n")[
         0
     ]
+    command = command if arguments.control else command.replace("1 << 30", "5 << 20")
     shell.run_shell(command.replace("2027-01-08T12:00:00Z", date.replace("+00:00", "Z")))
     response = client.get_object(**TARGET)
     assert response["Body"].read() == body

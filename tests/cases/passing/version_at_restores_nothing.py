@@ -1,4 +1,4 @@
-"""The `version_at` command of backup.md gets the exact date of the correct version, and must restore it or fail.
+"""The restore of a version in backup.md gets the exact date of the correct version, and must restore it or fail.
 
 --trigger mtime: the wrong upload has the size and the modification time of the correct one.
 --trigger clocks: all clocks are 10 minutes behind during the wrong upload.

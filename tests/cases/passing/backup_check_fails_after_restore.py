@@ -22,7 +22,7 @@ with (
     commands = (
         read_blocks("backup.md", "Back up")[0]
         .replace("--max-age 2d", "--max-age 5s")
-        .splitlines()[:2]
+        .splitlines()[:3]
     )
     exit_codes = [shell.run_shell(command).returncode for command in commands]
 finish_case("exit_codes", exit_codes, not any(exit_codes))
