@@ -39,7 +39,7 @@ start of a product, so `app/aws-sdk-java` is not that SDK. These are the sources
 
 The SDK for PHP detects the error too, but has no row, and now counts as unknown. No version number is parsed: a threshold for Java's CRT
 client would be one more thing to get wrong. That client instead gets `100 Continue` every 10 s, which kept the CRT client of AWS CLI waiting for
-80 s in the earlier measurements. The SDK for Java itself was not run.
+80 s in the earlier measurements. The SDK for Java itself was [run later](bugs/java_sdk_does_not_retry_after_early_200.md).
 
 s5cmd adds no name of its own, so every program on version 1 of the SDK for Go keeps the milliseconds with which s5cmd notices a replacement.
 Listings of versions keep them for all clients: boto3 returns versions and delete markers in two lists, and a restore tool can merge those only by date.

@@ -30,6 +30,7 @@ use crate::connection::liveness::report_packets;
 use crate::connection::slots::Slot;
 use crate::connection::stream::ClientStream;
 use crate::connection::{ConnectionState, ReceiveBuffer, proxy};
+use crate::header_case::capitalize_header_names;
 use crate::protocol::client::ClientProfile;
 use crate::response::{Response, ResponseExt};
 use crate::state::Service;
@@ -192,14 +193,17 @@ impl Connection {
         self.state.is_response_buffered.store(false, Relaxed);
         self.state.download.finish_download();
         self.state.slot.set_idle(false);
-        let max_interim_interval = ClientProfile::from_headers(request.headers())
-            .max_interim_interval
-            .filter(|_| request.version() > Version::HTTP_10);
-        let response = tokio::select! {
+        let profile = ClientProfile::from_headers(request.headers());
+        let max_interim_interval =
+            profile.max_interim_interval.filter(|_| request.version() > Version::HTTP_10);
+        let mut response = tokio::select! {
             biased;
             response = self.service.handle_request(request, self.state.clone()) => response,
             never = self.send_interim_responses(max_interim_interval) => match never {},
         };
+        if profile.needs_header_case {
+            capitalize_header_names(&mut response);
+        }
         // After a response that closes the connection, a new hyper state would parse the unread
         // body as requests.
         let is_closing = response.headers().contains_key(CONNECTION);

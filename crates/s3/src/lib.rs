@@ -33,6 +33,7 @@ mod connection;
 mod cors;
 mod deadlines;
 mod error;
+mod header_case;
 mod http_server;
 mod isolation;
 mod operation;

@@ -1,6 +1,6 @@
-"""The SDK for Ruby of Debian 12 sends no invocation id, so its retry replaces a later write. docs/clients.md lists its ids as unique.
+"""The SDK for Ruby of Debian 12 sends no invocation id, so its retry replaces a later write.
 
-With --control, the program adds the SDK's own plugin for that header.
+With --control, the program adds the SDK's own plugin for that header, as docs/clients.md advises.
 """
 
 import subprocess

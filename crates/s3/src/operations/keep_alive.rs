@@ -30,6 +30,12 @@ use crate::response::{
     respond_with_xml,
 };
 
+/// The length to which an early 200 is padded. It exceeds the document of a copy or a Complete, plus the
+/// spaces of 12 hours.
+const PADDED_LENGTH: usize = 64 << 10;
+/// The same for DeleteObjects, whose 1,000 keys can each take 6 KiB in XML.
+const LARGE_PADDED_LENGTH: usize = 8 << 20;
+
 /// The result of an operation. Its version ids are lost if the status has been sent already.
 pub(crate) struct Document {
     pub xml: XmlWriter,
@@ -53,8 +59,11 @@ pub(crate) async fn respond_with_keep_alive<F>(
 where
     F: Future<Output = Result<Document>> + Send + 'static,
 {
+    let length = if copy_started.is_some() { PADDED_LENGTH } else { LARGE_PADDED_LENGTH };
+    let length = request.profile.needs_early_length.then_some(length);
     let (request_id, early_status) = (request.id, wait_for_early_status(&request, copy_started));
-    wait_for_document(audit_operation(request, operation).boxed(), request_id, early_status).await
+    let outcome = audit_operation(request, operation).boxed();
+    wait_for_document(outcome, request_id, early_status, length).await
 }
 
 /// Like [`respond_with_keep_alive`], but `operation` also ends, and is audited, if the client leaves.
@@ -67,11 +76,13 @@ where
     F: Future<Output = Result<Document>> + Send + 'static,
 {
     let (request_id, early_status) = (request.id, wait_for_early_status(&request, copy_started));
+    let length = request.profile.needs_early_length.then_some(PADDED_LENGTH);
     let guard = request.client_left.clone().drop_guard();
     let task = request.service.tasks.clone().spawn(audit_operation(request, operation));
     let convert_error = |error: JoinError| ErrorCode::InternalError.with_message(error.to_string());
     let outcome = task.map(move |result| result.map_err(convert_error)?);
-    Ok(wait_for_document(outcome.boxed(), request_id, early_status).await?.hold_until_sent(guard))
+    let response = wait_for_document(outcome.boxed(), request_id, early_status, length).await?;
+    Ok(response.hold_until_sent(guard))
 }
 
 /// Returns a future that is ready once `request` needs an early 200, and its client can take one.
@@ -93,10 +104,12 @@ fn wait_for_early_status(
     }
 }
 
+/// With `padded_length`, an early 200 has that `Content-Length`, and spaces follow its document.
 async fn wait_for_document(
     mut outcome: BoxFuture<'static, Result<Document>>,
     request_id: RequestId,
     early_status: impl Future<Output = ()>,
+    padded_length: Option<usize>,
 ) -> Result<Response> {
     if let Either::Left((result, _)) = select(&mut outcome, pin!(early_status)).await {
         let Document { xml, versions } = result?;
@@ -107,25 +120,29 @@ async fn wait_for_document(
     let failure = LateFailure::default();
     let extension = failure.clone();
     let outcome = outcome.inspect_err(move |error| failure.record_error(error));
-    let remainder = stream::unfold(Some(outcome), move |outcome| async move {
-        let mut outcome = outcome?;
-        let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
-            return Some((" ".to_owned(), Some(outcome)));
-        };
-        let document = result.map(|document| document.xml).unwrap_or_else(|mut error| {
-            tracing::warn!(%request_id, %error, "failed after status 200 was sent");
-            // Without its status, the CRT client and the Rust SDK do not retry this code.
-            if error.code == ErrorCode::ServiceUnavailable {
-                error.code = ErrorCode::SlowDown;
-            }
-            error.to_document(request_id)
+    let remainder =
+        stream::unfold(Some((outcome, XML_DECLARATION.len())), move |state| async move {
+            let (mut outcome, sent_length) = state?;
+            let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut outcome).await else {
+                return Some((" ".to_owned(), Some((outcome, sent_length + 1))));
+            };
+            let document = result.map(|document| document.xml).unwrap_or_else(|mut error| {
+                tracing::warn!(%request_id, %error, "failed after status 200 was sent");
+                // Without its status, the CRT client and the Rust SDK do not retry this code.
+                if error.code == ErrorCode::ServiceUnavailable {
+                    error.code = ErrorCode::SlowDown;
+                }
+                error.to_document(request_id)
+            });
+            let text = document.finish();
+            let space_count = padded_length.unwrap_or(0).saturating_sub(sent_length + text.len());
+            Some((text + &" ".repeat(space_count), None))
         });
-        Some((document.finish(), None))
-    });
     // XML parsers refuse whitespace before the declaration.
     let chunks = stream::iter([XML_DECLARATION.to_owned()]).chain(remainder);
     let mut response =
         create_xml_response(create_streaming_body(chunks.map(|text| Ok(text.into()))));
+    response.set_optional_header("content-length", padded_length);
     response.extensions_mut().insert(extension);
     Ok(response)
 }
@@ -169,7 +186,8 @@ mod tests {
             .map(|()| result.map(Into::into))
             .boxed();
         let early_status = tokio::time::sleep(EARLY_STATUS_DELAY);
-        let response = wait_for_document(outcome, RequestId::generate(), early_status).await?;
+        let response =
+            wait_for_document(outcome, RequestId::generate(), early_status, None).await?;
         Ok(String::from_utf8(response.collect().await?.to_bytes().into()).unwrap())
     }
 
@@ -187,7 +205,7 @@ mod tests {
         let outcome = tokio::time::sleep(2 * EARLY_STATUS_DELAY).map(|()| Err(error)).boxed();
         let early_status = tokio::time::sleep(EARLY_STATUS_DELAY);
         let response =
-            wait_for_document(outcome, RequestId::generate(), early_status).await.unwrap();
+            wait_for_document(outcome, RequestId::generate(), early_status, None).await.unwrap();
         assert_eq!(response.status(), 200);
         let body = count_request("CopyObject", response).collect().await.unwrap().to_bytes();
         assert!(str::from_utf8(&body).unwrap().contains("<Code>SlowDown<"), "{body:?}");

@@ -22,6 +22,8 @@ pub const EARLY_STATUS_DELAY: Duration = Duration::from_secs(25);
 const FSSPEC_TIMEOUT: Duration = Duration::from_secs(10);
 /// The CRT client counts an interim response as progress, and restarts its timeout of 30 s.
 const CRT_INTERIM_INTERVAL: Duration = Duration::from_secs(10);
+/// Below the 30 s after which the SDK for Java abandons a silent connection.
+const JAVA_INTERIM_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Everything in which the answer to a request depends on its client.
 #[derive(Debug, PartialEq, Eq)]
@@ -32,6 +34,8 @@ pub struct ClientProfile {
     pub detects_late_errors: bool,
     /// The time after which a long request gets its early 200.
     pub early_status_delay: Duration,
+    /// It retries a call whose early 200 has ended too soon only if that had a `Content-Length`.
+    pub needs_early_length: bool,
     /// It reads the errors of single keys in the result of DeleteObjects.
     pub reads_deletion_errors: bool,
     /// The longest time between the `100 Continue` responses that keep a long request alive.
@@ -55,12 +59,17 @@ pub struct ClientProfile {
     pub decodes_listed_prefix: bool,
     /// It takes a listing that fails for an empty one, unless the code is `AccessDenied`.
     pub needs_access_denied: bool,
+    /// It recognizes the names of standard headers only as Amazon S3 spells them.
+    pub needs_header_case: bool,
+    /// Applies instead if the request has passed an HTTP proxy.
+    pub behind_proxy: Option<&'static Self>,
 }
 
 const UNKNOWN: ClientProfile = ClientProfile {
     id_reuse: IdReuse::Unknown,
     detects_late_errors: false,
     early_status_delay: EARLY_STATUS_DELAY,
+    needs_early_length: false,
     reads_deletion_errors: true,
     max_interim_interval: Some(Duration::MAX),
     max_queue_time: Duration::MAX,
@@ -71,6 +80,8 @@ const UNKNOWN: ClientProfile = ClientProfile {
     compares_milliseconds: false,
     decodes_listed_prefix: true,
     needs_access_denied: false,
+    needs_header_case: false,
+    behind_proxy: None,
 };
 
 /// This is s3cmd, or any client behind a proxy that removes the header.
@@ -96,6 +107,28 @@ const CRT: ClientProfile = ClientProfile {
 };
 const BOTOCORE_CRT: ClientProfile =
     ClientProfile { max_queue_time: SHORT_QUEUE_TIMEOUT, is_crt: true, ..BOTOCORE };
+
+/// The Netty client takes `100 Continue` for the final response.
+const JAVA: ClientProfile = ClientProfile {
+    needs_early_length: true,
+    max_interim_interval: None,
+    max_queue_time: SHORT_QUEUE_TIMEOUT,
+    ..AWS_SDK
+};
+/// These clients never retry an early 200 that ends too soon, so `100 Continue` keeps them waiting
+/// instead. nginx takes that for the final response.
+const JAVA_SYNCHRONOUS: ClientProfile = ClientProfile {
+    detects_late_errors: false,
+    max_interim_interval: Some(JAVA_INTERIM_INTERVAL),
+    behind_proxy: Some(&JAVA),
+    ..JAVA
+};
+/// It does not retry the late error of a copy.
+const JAVA_VERSION_1: ClientProfile = ClientProfile {
+    needs_header_case: true,
+    behind_proxy: Some(&ClientProfile { needs_header_case: true, ..JAVA }),
+    ..JAVA_SYNCHRONOUS
+};
 
 /// A row applies if each of its names starts a product in `User-Agent`, in any case. The first such
 /// row wins, so the clients that overlook late errors precede those that detect them.
@@ -143,7 +176,10 @@ const PROFILES: &[(&[&str], ClientProfile)] = &[
             ..UNKNOWN
         },
     ),
-    (&["aws-sdk-java"], ClientProfile { max_queue_time: SHORT_QUEUE_TIMEOUT, ..AWS_SDK }),
+    (&["aws-sdk-java/1."], JAVA_VERSION_1),
+    (&["aws-sdk-java", "md/io#sync"], JAVA_SYNCHRONOUS),
+    (&["aws-sdk-java", "io/sync"], JAVA_SYNCHRONOUS),
+    (&["aws-sdk-java"], JAVA),
     (&["aws-sdk-kotlin"], AWS_SDK),
     (&["aws-sdk-swift"], AWS_SDK),
     (
@@ -168,7 +204,8 @@ impl ClientProfile {
             prefixes.any(|prefix| prefix.eq_ignore_ascii_case(name.as_bytes()))
         };
         let row = PROFILES.iter().find(|(names, _)| names.iter().all(has_product));
-        row.map_or(&UNKNOWN, |(_, profile)| profile)
+        let profile = row.map_or(&UNKNOWN, |(_, profile)| profile);
+        profile.behind_proxy.filter(|_| has_passed_proxy(headers)).unwrap_or(profile)
     }
 
     /// Gives a refusal of the client's credentials a code that it understands.
@@ -183,6 +220,12 @@ impl ClientProfile {
             _ => error,
         }
     }
+}
+
+/// For a client that always sends `Connection: keep-alive`, which no HTTP proxy may pass on.
+fn has_passed_proxy(headers: &HeaderMap) -> bool {
+    !headers.join_values("connection").eq_ignore_ascii_case(b"keep-alive")
+        || ["forwarded", "via", "x-forwarded-for"].iter().any(|&name| headers.contains_key(name))
 }
 
 /// Returns whether the client is known to be able to retry a PutObject, which it is not if the body is
@@ -242,6 +285,31 @@ mod tests {
             let profile = find_profile(user_agent);
             assert_eq!(profile.id_reuse, expected_id_reuse, "{user_agent}");
             assert_eq!(profile.detects_late_errors, detects_late_errors, "{user_agent}");
+        }
+    }
+
+    #[test]
+    fn synchronous_java_client_gets_an_early_200_only_behind_a_proxy() {
+        for (user_agent, is_synchronous) in [
+            ("aws-sdk-java/2.57.12 md/io#sync md/http#Apache5", true),
+            ("aws-sdk-java/2.17.1 io/sync http/Apache", true),
+            ("Hadoop 3.3.6, aws-sdk-java/1.12.367", true),
+            ("aws-sdk-java/2.57.12 md/io#async md/http#NettyNio", false),
+        ] {
+            for (connection, other_name, is_direct) in [
+                ("Keep-Alive", "host", true),
+                ("close", "host", false),
+                ("keep-alive", "via", false),
+            ] {
+                let mut headers = HeaderMap::new();
+                headers.insert(USER_AGENT, HeaderValue::from_static(user_agent));
+                headers.insert("connection", HeaderValue::from_static(connection));
+                headers.insert(other_name, HeaderValue::from_static("name"));
+                let profile = ClientProfile::from_headers(&headers);
+                let has_interim = profile.max_interim_interval.is_some();
+                assert_eq!(has_interim, is_synchronous && is_direct, "{headers:?}");
+                assert_eq!(profile.detects_late_errors, !has_interim, "{headers:?}");
+            }
         }
     }
 

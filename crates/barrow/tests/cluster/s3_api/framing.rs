@@ -72,14 +72,18 @@ async fn early_200_is_sent_only_where_a_later_failure_is_noticed() -> Result<()>
         ("HTTP/1.1", "aws-sdk-js/3.901.0", "400 Bad Request"),
         ("HTTP/1.1", "aws-sdk-java/2.31.0 CRTS3NativeClient/0.1.x", "400 Bad Request"),
         ("HTTP/1.1", "aws-sdk-ruby3/3.233.0", "400 Bad Request"),
+        ("HTTP/1.1", "aws-sdk-java/2.57.12 md/io#sync", "400 Bad Request"),
         ("HTTP/1.1", "", "400 Bad Request"),
+        // The whole response is read, so the document and its padding must fill this length.
+        ("HTTP/1.1", "aws-sdk-java/2.57.12 md/io#async", "content-length: 65536"),
         ("HTTP/1.1", "aws-cli/2.31.0", "200 OK"),
         ("HTTP/1.1", "aws-cli/2.31.0 CRTS3NativeClient/0.1.x", "200 OK"),
         ("HTTP/1.1", "aiobotocore/3.12.0 botocore/1.45.11", "200 OK"),
     ] {
         let headers =
             [("user-agent", agent), ("content-length", &length), ("expect", "100-continue")];
-        let head = sign_head(&cluster, &line, &headers)?.replace("HTTP/1.1", version);
+        let first_lines = format!("{version}\r\nconnection: keep-alive");
+        let head = sign_head(&cluster, &line, &headers)?.replace("HTTP/1.1", &first_lines);
         let mut connection = RawConnection::open(&cluster, &head).await?;
         if version == "HTTP/1.1" {
             connection.expect_response(CONTINUE).await?;
@@ -90,6 +94,19 @@ async fn early_200_is_sent_only_where_a_later_failure_is_noticed() -> Result<()>
     for (mut connection, expected_status) in connections {
         connection.send_bytes(DOCUMENT.as_bytes()).await?;
         connection.expect_response(expected_status).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn version_1_of_the_sdk_for_java_gets_the_header_names_of_amazon_s3() -> Result<()> {
+    let (cluster, client) = start_small_cluster(&[]).await?;
+    let put = barrow_client::Request::for_object(barrow_client::Method::PUT, BUCKET, "master");
+    client.send(&put.with_header("x-amz-meta-show", "a").with_body("content")).await?;
+    let head = sign_head(&cluster, "HEAD /masters/master", &[("user-agent", "aws-sdk-java/1.12")])?;
+    let response = RawConnection::open(&cluster, &head).await?.read_head().await?;
+    for name in ["Content-Length", "Date", "ETag", "Last-Modified", "x-amz-meta-show"] {
+        assert!(response.contains(&format!("\r\n{name}: ")), "{response}");
     }
     Ok(())
 }

@@ -1,4 +1,6 @@
 import java.net.URI;
+import software.amazon.awssdk.http.nio.netty.NettyNioAsyncHttpClient;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
@@ -10,7 +12,10 @@ public class LongRequest {
         System.out.println("READY");
         System.in.read();
         try {
-            if (arguments.length == 0) {
+            if (System.getenv("USES_NETTY") != null) {
+                S3AsyncClient.builder().endpointOverride(URI.create(System.getenv("AWS_ENDPOINT_URL"))).httpClientBuilder(NettyNioAsyncHttpClient.builder()).build()
+                    .copyObject(it -> it.sourceBucket("masters").sourceKey("incoming").destinationBucket("masters").destinationKey("film")).join();
+            } else if (arguments.length == 0) {
                 client.copyObject(it -> it.sourceBucket("masters").sourceKey("incoming").destinationBucket("masters").destinationKey("film"));
             } else {
                 CompletedPart part = CompletedPart.builder().partNumber(1).eTag(arguments[1]).build();

@@ -2,6 +2,7 @@
 
 One of 4 nodes is killed 27 s into a CopyObject on slow disks, and the relay sends new connections to another node, as a load
 balancer does. The disks are fast again from then on. With --complete, the call is a Complete that rebuilds shards.
+With --netty, the asynchronous client makes the copy.
 With --control, the node is killed after 20 s, before the early 200, and the SDK retries.
 """
 
@@ -15,6 +16,7 @@ from harness import MIB, Cluster, Relay, compute_md5, finish_case
 from sdk_clients import build_java_command, create_sdk_environment
 
 BASE_PORT, RELAY_PORT = 20000, 20100
+USES_NETTY = "--netty" in sys.argv
 with Cluster(sys.argv[1], BASE_PORT, node_count=4, disks_per_node=3) as cluster:
     relay, content, arguments = Relay(RELAY_PORT, BASE_PORT), os.urandom(64 * MIB), []
     if "--complete" in sys.argv:
@@ -27,7 +29,8 @@ with Cluster(sys.argv[1], BASE_PORT, node_count=4, disks_per_node=3) as cluster:
     )
     with subprocess.Popen(
         command,
-        env=create_sdk_environment(cluster, RELAY_PORT),
+        env=create_sdk_environment(cluster, RELAY_PORT)
+        | ({"USES_NETTY": "1"} if USES_NETTY else {}),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,
@@ -47,7 +50,7 @@ with Cluster(sys.argv[1], BASE_PORT, node_count=4, disks_per_node=3) as cluster:
                     os.remove(path)
             cluster.set_disk_fault("all", "--bandwidth=200KB").check_returncode()
             print(file=client.stdin, flush=True)
-            time.sleep(20 if "--control" in sys.argv else 27)
+            time.sleep(20 if "--control" in sys.argv else 32 if USES_NETTY else 27)
             assert client.poll() is None, (
                 f"the call has ended before the fault: {client.stdout.read()}"
             )
