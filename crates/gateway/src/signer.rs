@@ -65,17 +65,17 @@ pub(crate) async fn commit_as_signer<T>(
     commit: Pin<&mut impl Future<Output = Result<T, StoreError>>>,
 ) -> Result<T, StoreError> {
     let Some(Signer { gateway, .. }) = find_signer() else { return commit.await };
-    // If no set can be read, the change fails too.
-    let refresh = async || _ = Box::pin(gateway.refresh_revocations(Some(set))).await;
+    let refresh = async || Box::pin(gateway.refresh_revocations(Some(set))).await;
     let read_at = *gateway.revocations.read_at.lock();
     if read_at.is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL) {
-        refresh().await;
+        // The quorum may return before the change begins, so that would not fail by itself.
+        refresh().await?;
     }
     check_signer()?;
     let poll_revocations = async {
         loop {
             sleep(REFRESH_INTERVAL).await;
-            refresh().await;
+            _ = refresh().await;
         }
     };
     tokio::select! {

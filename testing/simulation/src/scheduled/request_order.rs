@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use barrow_gateway::{BucketCall, PutRequest};
 use barrow_protocol::StoreError;
 use barrow_protocol::envelope::DiskCall;
-use barrow_protocol::messages::Propose;
+use barrow_protocol::messages::{Propose, ReadRevocations};
 use barrow_protocol::records::{BucketSettings, BucketSignature, DeleteRequest, InvocationId};
 use barrow_types::{NodeId, ObjectKey, Timestamp};
 use futures::future::{join, join_all};
@@ -18,7 +18,7 @@ use crate::client::{Connection, Payload, send_request_to};
 use crate::operations::membership::{check_membership, upgrade_nodes};
 use crate::wait::wait_until;
 use crate::workload::Workload;
-use crate::world::{Parameters, World};
+use crate::world::{Disruption, Disruptions, Parameters, World};
 
 /// Just exceeds the longest gap in its quorum that a gateway ignores.
 const FAULT_DURATION: Duration = Duration::from_millis(1100);
@@ -240,5 +240,30 @@ fn each_of_32_writers_of_one_key_succeeds_at_its_first_attempt() -> Result<()> {
             Ok(())
         };
         join_all((0..32).map(&run_writer)).await.into_iter().collect()
+    })
+}
+
+#[test]
+fn node_that_cannot_read_the_revocations_begins_no_change() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, key) = (workload.world, &workload.keys[0].name);
+        let [node, other_node] = [world.nodes[0], world.nodes[1]];
+        workload.set_presence(node, Target::Key, true, world.get_timestamp()).await?;
+        // To the node, the quorum returns between its read of the revocations and its change.
+        world.network.rules.add_rule(move |message| {
+            let is_lost = message.receiver == node && message.sender != node
+                || message.sender == node
+                    && message.get_envelope().method == ReadRevocations::METHOD;
+            is_lost.then(|| Disruptions { request: Disruption::Loss, ..Default::default() })
+        });
+        let [gateway, other_gateway] =
+            [node, other_node].map(|it| world.get_endpoint(it).node.gateway.clone());
+        other_gateway.revoke_key("vendor", "admin").await?;
+        ensure!(gateway.check_known_revocations("vendor").is_ok(), "the node knows already");
+        let request = DeleteRequest::default();
+        let deletion = gateway.delete_object(key, &request, None);
+        let result = gateway.run_as_signer(Some("vendor"), deletion).await.map(drop);
+        ensure!(result.is_err() && workload.is_present(Target::Key).await?, "{result:?}");
+        Ok(())
     })
 }
