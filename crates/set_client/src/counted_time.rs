@@ -139,7 +139,7 @@ impl SetClient {
     async fn read_clock_register(&self) -> Result<ClockRecord, StoreError> {
         let requested_at = Instant::now();
         let read_register = || self.read_register::<ClockRecord>(CLOCK_REGISTER);
-        let (stored, member_count) = if self.has_counted_time() {
+        let (stored, mut member_count) = if self.has_counted_time() {
             let polled_at = self.clock.lock().members_polled_at;
             let is_due = polled_at.is_none_or(|time| time.elapsed() >= MEMBER_POLL_INTERVAL);
             let poll = async { if is_due { self.poll_member_counts().await } else { None } };
@@ -158,6 +158,10 @@ impl SetClient {
             }
         };
         let stored = stored?;
+        // The register lacks the time that has passed since a confirmation.
+        if member_count.is_none() && stored.generation > self.get_counted_time().generation {
+            member_count = self.poll_member_counts().await;
+        }
         self.merge_counted_time(stored);
         if let Some(count) = member_count.map(|count| count.extrapolate_record())
             && count.generation == stored.generation

@@ -192,6 +192,26 @@ async fn check_periods_after_outage(
 }
 
 #[test]
+fn node_that_reads_a_confirmation_late_counts_the_time_since() -> Result<()> {
+    run_test(1, &[(3, 4)], async |workload| {
+        let world = workload.world;
+        let [set, late_set] =
+            [0, 1].map(|index| world.get_endpoint(world.nodes[index]).node.cluster.get_local_set());
+        for _ in 0..5 {
+            // The node then polls the members now, and would not again for 10 s.
+            sleep(Duration::from_secs(11)).await;
+            late_set.read_counted_time().await?;
+            assert_eq!(set.confirm_clock(world.get_timestamp(), &[]).await, Ok(Ok(())));
+            sleep(Duration::from_secs(5)).await;
+            let time = late_set.read_counted_time().await?.unwrap_or_default();
+            let lag = world.get_timestamp().duration_since(time);
+            assert!(lag < Duration::from_secs(1), "{lag:?}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn early_confirmation_shortens_no_period_and_prolongs_no_key() -> Result<()> {
     const OUTAGE: Duration = Duration::from_secs(200);
     const LIFETIME: Duration = Duration::from_secs(400);
