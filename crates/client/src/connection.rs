@@ -13,7 +13,6 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::ClientConfig;
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -75,8 +74,7 @@ pub(crate) fn build_tls_config(path: &Path, groups: KeyExchange) -> Result<Arc<C
     };
     let mut roots = rustls::RootCertStore::empty();
     let text = barrow_config::read_text_file(path).map_err(|error| describe_error(&error))?;
-    let certificates = CertificateDer::pem_slice_iter(text.as_bytes())
-        .collect::<Result<Vec<_>, _>>()
+    let certificates = barrow_tls::parse_pem_items::<CertificateDer>(&text)
         .map_err(|error| describe_error(&error))?;
     roots.add_parsable_certificates(certificates);
     if roots.is_empty() {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use barrow_config::read_text_file;
-use barrow_tls::{KeyExchange, create_client_config, create_server_config};
+use barrow_tls::{KeyExchange, create_client_config, create_server_config, parse_pem_items};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
@@ -73,8 +73,7 @@ fn read_items<T: PemObject>(
     kind: &str,
 ) -> Result<Vec<T>, TlsError> {
     let text = read_text_file(path).map_err(|error| TlsError::new(key, path, error))?;
-    let items: Result<Vec<T>, _> = T::pem_slice_iter(text.as_bytes()).collect();
-    let items = items.map_err(|error| TlsError::new(key, path, error))?;
+    let items = parse_pem_items(&text).map_err(|error| TlsError::new(key, path, error))?;
     if items.is_empty() {
         return Err(TlsError::new(key, path, format!("the file contains no PEM {kind}")));
     }

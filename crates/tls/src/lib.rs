@@ -8,6 +8,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `config`, `handshake` | Negotiate a session with rustls |
+//! | `pem` | Parse certificates and keys |
 //! | `aead`, `record` | Encrypt or decrypt one record of TLS 1.2 or 1.3 |
 //! | `reader`, `writer` | One direction each, with its alerts and key updates |
 //! | `stream` | `AsyncRead` and `AsyncWrite` |
@@ -15,10 +16,12 @@
 mod aead;
 mod config;
 mod handshake;
+mod pem;
 mod reader;
 mod record;
 mod stream;
 mod writer;
 
 pub use config::{KeyExchange, create_client_config, create_server_config};
+pub use pem::parse_pem_items;
 pub use stream::TlsStream;

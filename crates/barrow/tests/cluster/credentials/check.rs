@@ -38,6 +38,11 @@ async fn check_refuses_each_file_with_which_a_node_does_not_start() -> Result<()
         ("tls/ca.crt", None, "tls.ca_certificate"),
         ("tls/nodes/node5.crt", None, "node5.crt"),
         ("tls/nodes/node5.key", Some(String::new()), "no PEM unencrypted private key"),
+        (
+            "tls/nodes/node5.key",
+            Some("-----BEGIN PRIVATE KEY----- c2Vj -----END PRIVATE KEY-----".into()),
+            "a line of its own",
+        ),
     ] {
         let path = cluster.config_path.with_file_name(name);
         let original = fs::read(&path)?;
