@@ -12,6 +12,7 @@ use barrow_gateway::{
 use barrow_protocol::StoreError;
 use barrow_types::SetId;
 use futures::FutureExt;
+use http::Method;
 use http::header::USER_AGENT;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -180,7 +181,8 @@ impl Request {
     }
 
     fn get_unread_body_timeout(&self) -> Option<Duration> {
-        let has_body = !self.head.headers.contains_key("x-amz-copy-source");
+        let has_body =
+            self.head.method == Method::PUT && !self.head.headers.contains_key("x-amz-copy-source");
         self.profile.max_unread_body_time.filter(|_| has_body)
     }
 

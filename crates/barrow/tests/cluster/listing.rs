@@ -166,3 +166,25 @@ async fn listings_wait_for_a_short_outage_and_delay_no_create_on_another_set() -
     let listings = async { Ok(try_join_all((0..500).map(|_| client.send(request))).await?) };
     tokio::try_join!(listings, create_and_end_outage).map(drop)
 }
+
+#[tokio::test]
+async fn listing_of_the_sdk_for_rust_waits_longer_than_its_bodies() -> Result<()> {
+    let builder = configure_cluster().with_nodes(3).with_disks_per_node(4);
+    let (cluster, _) =
+        start_cluster_with(builder.with_setting("admission.queue_timeout", "10s")).await?;
+    for disk in &cluster.list_disks()[..5] {
+        cluster.set_fault(&disk.id, "--error-rate 1").await?;
+    }
+    let request = Request::for_object(Method::GET, BUCKET, "").with_query("list-type", "2");
+    let request = request.with_header("user-agent", "aws-sdk-rust/1.3.5");
+    let (client, elapsed) = (cluster.create_client(), std::cell::Cell::default());
+    barrow_testkit::wait_until("a listing fails", || async {
+        let start = std::time::Instant::now();
+        let status = client.send_once(&request).await?.status;
+        elapsed.set(start.elapsed());
+        Ok(status == 503)
+    })
+    .await?;
+    assert!(elapsed.get() > std::time::Duration::from_secs(7), "{elapsed:?}");
+    Ok(())
+}
