@@ -49,6 +49,8 @@ Two points of the [eighth review](testers/changed-tests-review-8.md) are applied
 |---|---|
 | 1 | `pause_and_check_parts` ignores the shards of a replaced attempt only after losses beyond the fault model |
 | 2 | The audit excuses no part that was sent after the deletion of its bucket had been acknowledged |
+| 4, in 0.6.0 | `unevictable_bodies_leave_an_eighth_...` has its fourth case again |
+| 5, in 0.6.0 | `copies_of_queued_markers_...` fails for an immediate error |
 
 ## How they were found
 

@@ -68,7 +68,7 @@ The numbers only identify the runs. They do not repeat at another commit.
 | 132 | A node never wrote the newest version | The check was wrong. That node had been destroyed just after its start | It omits destroyed nodes. The seed then passes |
 | 1000000135 | An interrupted deletion removed a later object | The simulation was wrong. The first matching network rule applies, and an expansion's short delay hid the one that cuts the gateway off. The deletion was therefore concurrent | That rule overrides all others. The seed then passes |
 | 5100289 | A file remained in `tmp/` of a disk that had failed many operations | **A defect.** It repeats at 8899e1fd. A trace shows the write probe of a closed opening create the file just after the next opening has listed `tmp/`. Its removal failed, and only the closed opening knew of it | All openings of a volume share the flag that makes the current one list `tmp/` again, and a failed removal sets it. A unit test has that sequence |
-| 6200077 | "The copies are out of order", at 9ff5f4fa | The check is wrong, and takes the order of version ids for that of the writes. All clocks jumped 8 days ahead and back, every version expired, and the empty key moved to another set, which numbers versions from the present time. The copies were in the order of their writes. The sequencers of events do move with the key | None. The check stays too strict for this case |
+| 6200077 | "The copies are out of order", at 9ff5f4fa | The check is wrong, and takes the order of version ids for that of the writes. All clocks jumped 8 days ahead and back, every version expired, and the empty key moved to another set, which numbers versions from the present time. The copies were in the order of their writes. The sequencers of events do move with the key | In 0.6.0, the check accepts a falling id if the first version was acknowledged before the second write began |
 | 1016 | "A pending version is in the queue of its destination" was violated, at 8a011b75 | A false alarm of the product, which a server would log and count. A worker read that another node had deleted the pending version, and advanced the queue. That change continued this node's last round, so it first ran on the record from before the deletion. The members reject such a round, and the change runs again | **The check of invariants is changed:** the first run of a change that continues a round reports its violation only if it commits. Every other run reports at once, as before, and no run ever sends a violating value. The seed then passes with the same schedule |
 
 | Commit | Seeds | Failed |

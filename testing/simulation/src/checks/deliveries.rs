@@ -160,7 +160,10 @@ fn check_duplicates(
             "{id:?} is duplicated in {ids:?}"
         );
     }
-    ensure!(may_reorder || first_copies.is_sorted(), "the copies are out of order: {ids:?}");
+    // After a jump of the clocks, the ids of an emptied key can fall when it moves to another set.
+    let is_ordered = first_copies
+        .is_sorted_by(|&first, &second| first <= second || log.is_written_before(first, second));
+    ensure!(may_reorder || is_ordered, "the copies are out of order: {ids:?}");
     Ok(())
 }
 

@@ -155,7 +155,9 @@ fn evicted_part_is_a_retry_without_an_attempt_header() {
 
 #[test]
 fn unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies() {
-    for (may_be_stream, attempt, client_count) in [(true, 1, 1), (true, 1, 2), (false, 3, 1)] {
+    for (may_be_stream, attempt, client_count) in
+        [(true, 1, 1), (true, 1, 2), (false, 3, 1), (false, 1, 1)]
+    {
         let mut fixture = Fixture::new(32, 64);
         let submit_puts = |fixture: &mut Fixture, count, client_id, size| {
             fixture.submit_requests(count, |it| {
@@ -167,13 +169,15 @@ fn unevictable_bodies_leave_an_eighth_to_other_senders_and_small_bodies() {
         let large = Vec::from_iter((0..client_count).flat_map(submit_large));
         assert_eq!(fixture.count_granted(&large), 24);
         fixture.advance_time(TIMEOUT - Duration::from_secs(5));
-        assert_eq!(fixture.count_granted(&large), 28);
+        // A first attempt that can be sent again gets no further eighth.
+        let large_count = if may_be_stream || attempt > 1 { 28 } else { 24 };
+        assert_eq!(fixture.count_granted(&large), large_count);
 
         let others = [(1, 0, 5), (2, 9, 20 << 20)]
             .map(|(count, client_id, size)| submit_puts(&mut fixture, count, client_id, size));
         assert_eq!(others.map(|tickets| fixture.count_granted(&tickets)), [1, 1]);
         fixture.set_speeds(BodySpeed::Slow);
-        assert_eq!(count_granted_parts(&mut fixture), 2);
+        assert_eq!(count_granted_parts(&mut fixture), 30 - large_count);
     }
 }
 

@@ -113,6 +113,13 @@ impl VersionLog {
         self.writes.iter().filter(move |it| it.interval.end < tick).filter_map(|write| write.id)
     }
 
+    /// Returns whether `first` was acknowledged before the write of `second` began.
+    pub fn is_written_before(&self, first: VersionId, second: VersionId) -> bool {
+        let writes = self.writes.iter().filter(|write| write.id == Some(second));
+        let start = writes.map(|write| write.interval.start).min();
+        start.is_some_and(|tick| self.list_ids_written_before(tick).any(|id| id == first))
+    }
+
     /// No request may be running.
     pub fn check_log(&mut self, bucket: &BucketLog, calendar: Calendar) -> Result<()> {
         self.narrow_writes()?;

@@ -224,7 +224,7 @@ async fn copies_of_queued_markers_wait_for_the_group_and_others_do_not() {
     take_directory_count();
 
     // Its job may finish before the first poll returns.
-    _ = disk.store_markers(UPLOAD, parts[1..].to_vec()).now_or_never();
+    disk.store_markers(UPLOAD, parts[1..].to_vec()).now_or_never().transpose().unwrap();
     assert_eq!(take_directory_count(), 0);
     let mut copy = Box::pin(disk.store_markers(UPLOAD, parts[..2].to_vec()));
     assert!((&mut copy).now_or_never().is_none());
