@@ -69,6 +69,7 @@ impl AdminHandler for AdminApi {
                 | GetClusterStatus::NAME
                 | CheckStop::NAME
                 | GetTrafficHistory::NAME
+                | GetQuota::NAME
                 | ListSets::NAME
                 | ListUploads::NAME,
             ) => AdminAccess::Monitor,
@@ -76,7 +77,6 @@ impl AdminHandler for AdminApi {
                 InspectKey::NAME
                 | VerifyObject::NAME
                 | ListKeys::NAME
-                | GetQuota::NAME
                 | MeasurePrefix::NAME
                 | ListKeysAtRisk::NAME
                 | ListAvailable::NAME

@@ -54,6 +54,7 @@ impl AdminCall for MeasurePrefix {
 impl AdminApi {
     pub(crate) async fn get_quota(&self, GetQuota { bucket }: GetQuota) -> Result<Option<u64>> {
         check_bucket_name(&bucket).or(Err(StoreError::NoSuchBucket))?;
+        self.node.gateway.get_bucket(&bucket).await?;
         Ok(self.node.gateway.get_bucket_quota(&bucket).await?)
     }
 
@@ -72,8 +73,12 @@ impl AdminApi {
             return Err(ErrorCode::ServiceUnavailable.with_message(message));
         }
         let name_prefix = format!("{bucket}/{prefix}");
-        for upload in list.uploads {
-            if upload.part_count > 0 && upload.name.starts_with(&name_prefix) {
+        for upload in list.uploads.iter().filter(|upload| upload.name.starts_with(&name_prefix)) {
+            if upload.common_holder_count.is_none() {
+                let message = "Not all open uploads have been examined yet. Repeat the command.";
+                return Err(ErrorCode::ServiceUnavailable.with_message(message));
+            }
+            if upload.part_count > 0 {
                 usage.uploads.add_object(upload.size);
             }
         }

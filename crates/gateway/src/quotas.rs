@@ -8,8 +8,9 @@
 //! bucket's record then decides, which every write reads anyway. If that has a quota, the write asks
 //! the peers for their reports, and waits for those that are still missing.
 //!
-//! A set that is down counts with its last report, which every node also keeps in its state
-//! directory. If no node has one, the usage is unknown, and the write fails.
+//! A node also asks its peers while the reports of one set are overdue, because only its own link to that
+//! coordinator may be broken. A set that is down counts with its last report, which every node also
+//! keeps in its state directory. If no node has one, the usage is unknown, and the write fails.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use futures::future::join_all;
 use metrics::gauge;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::Gateway;
 
@@ -112,6 +113,13 @@ impl ReportState {
                 || cluster.list_active_sets().iter().all(|set| has_reported(set.id)))
     }
 
+    /// Returns whether a quota exists, and the report of an active set is overdue.
+    fn has_overdue_report(&self, cluster: &Cluster) -> bool {
+        let is_overdue = |id| self.by_set.get(&id).is_none_or(|it| it.get_age() >= REPORT_TIMEOUT);
+        self.find_latest_report().is_some()
+            && cluster.list_active_sets().iter().any(|set| is_overdue(set.id))
+    }
+
     /// Returns whether the peers cannot add a report, such as that of a set that went down earlier
     /// than `informed_at`, and no report is still expected.
     fn is_complete(&self, cluster: &Cluster) -> bool {
@@ -169,6 +177,11 @@ impl QuotaReports {
         self.state.lock().by_set.iter().map(convert).collect()
     }
 
+    /// Returns the bytes of `bucket` in the last report of `set`.
+    pub fn find_reported_bytes(&self, set: SetId, bucket: &str) -> Option<u64> {
+        Some(self.state.lock().by_set.get(&set)?.buckets.get(bucket)?.used_bytes)
+    }
+
     fn list_usages(&self) -> Vec<QuotaUsage> {
         let state = self.state.lock();
         let buckets = state.find_latest_report().into_iter().flat_map(BTreeMap::keys);
@@ -215,6 +228,22 @@ impl Gateway {
         if self.quotas.state.lock().is_complete(&self.cluster) {
             return;
         }
+        let poll_reports = async || {
+            while !has_all_reports() {
+                sleep(REPORT_POLL_INTERVAL).await;
+            }
+        };
+        loop {
+            self.fetch_quota_reports().await;
+            // The first report of a new quota may reach only the peers.
+            if timeout(REPORT_TIMEOUT / 2, poll_reports()).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Adds the reports that the peers have.
+    pub async fn fetch_quota_reports(&self) {
         // The nodes of this node's own set may all have been down when that set last reported.
         let nodes = self.cluster.list_present_nodes();
         let calls = nodes.into_iter().map(|node| self.cluster.call_node(node, &ListQuotaReports));
@@ -222,8 +251,17 @@ impl Gateway {
             self.quotas.record_report(report, age);
         }
         self.quotas.state.lock().has_asked_peers = true;
-        while !has_all_reports() {
-            sleep(REPORT_POLL_INTERVAL).await;
+    }
+
+    /// Fetches the reports that do not reach this node, so that no write waits for that. It never returns.
+    pub async fn run_quota_fetches(self: Arc<Self>) {
+        let worker = self.cluster.workers.register_worker("quota-fetches");
+        loop {
+            sleep(REPORT_TIMEOUT).await;
+            if self.quotas.state.lock().has_overdue_report(&self.cluster) {
+                self.fetch_quota_reports().await;
+            }
+            worker.record_success();
         }
     }
 

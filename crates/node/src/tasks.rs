@@ -41,6 +41,7 @@ impl Node {
         environment.spawn_task(self.gateway.clone().run_record_replicator());
         environment.spawn_task(self.gateway.clone().run_key_returns());
         environment.spawn_task(self.gateway.clone().export_quota_gauges());
+        environment.spawn_task(self.gateway.clone().run_quota_fetches());
         environment.spawn_task(self.gateway.clone().run_key_encryption());
         environment.spawn_task(gossip_retirements(self.cluster.clone()));
         let node = self.clone();

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use barrow_admin::MeasurePrefix;
 use barrow_admin::calls::{GetClusterStatus, ListSets};
+use barrow_admin::{GetQuota, MeasurePrefix};
 use barrow_protocol::reports::{ClusterStatus, Health};
 use barrow_protocol::usage::{BucketUsages, ObjectTotals, Usage};
 use clap::Args;
@@ -35,7 +35,8 @@ struct UsageReport {
     /// Present if the totals cover only the keys that start with it.
     #[serde(skip_serializing_if = "Option::is_none")]
     prefix: Option<String>,
-    /// The sets that did not answer or lack a quorum, whose objects may not be counted.
+    /// The sets that did not answer, lack a quorum or have yet to examine their open uploads. Their usage
+    /// may be too low.
     unavailable_sets: Vec<u32>,
 }
 
@@ -60,17 +61,21 @@ pub async fn print_usage(arguments: UsageArguments) -> Result<ExitCode> {
         buckets.retain(|name, _| name == bucket);
         if buckets.is_empty() {
             // This distinguishes an empty bucket from one that does not exist.
-            buckets = measure_prefix(&client, bucket, "").await?;
+            let quota_bytes = client.call_cluster(&GetQuota { bucket: bucket.to_owned() }).await?;
+            buckets.insert(bucket.to_owned(), Usage { quota_bytes, ..Usage::default() });
         }
     }
-    let unavailable = status.sets.iter().filter(|set| !set.has_answered || set.may_omit_keys);
+    let unavailable = status
+        .sets
+        .iter()
+        .filter(|set| !set.has_answered || set.may_omit_keys || set.may_omit_parts);
     let unavailable_sets = unavailable.map(|set| set.set).collect();
     let usage = UsageReport { buckets, prefix: None, unavailable_sets };
     print_report(&usage, report.json, if prometheus { write_metrics } else { write_usage })?;
     let sets = usage.unavailable_sets;
     if !sets.is_empty() {
         eprintln!(
-            "warning: too few disks of sets {sets:?} answer, so their objects may not be counted"
+            "warning: too few disks of sets {sets:?} answer, or have examined the open uploads, so the totals may be too low"
         );
     }
     let all_sets = client.call_cluster(&ListSets).await.context("added sets may not be counted")?;

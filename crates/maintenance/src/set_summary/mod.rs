@@ -88,7 +88,7 @@ impl MaintainedReplica {
             (status.health, status.has_pending_checks) = (status.health.max(least), true);
         }
         status.uploads = summarize_uploads(uploads);
-        self.add_upload_usage(&mut status.buckets);
+        status.may_omit_parts = self.add_upload_usage(&mut status.buckets);
         let is_listed = is_complete && awaited.len() <= MAX_AWAITED_UPLOADS.get();
         Ok(SetSummary {
             status,

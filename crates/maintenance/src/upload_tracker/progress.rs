@@ -77,6 +77,16 @@ impl Tracker {
         })
     }
 
+    /// Returns whether [`Self::list_upload_sizes`] may omit a part that is older than [`LATE_THRESHOLD`], as
+    /// it does until a new coordinator has examined every upload.
+    pub(crate) fn may_omit_parts(&self) -> bool {
+        let time = get_past_instant(LATE_THRESHOLD);
+        let is_unknown = |entry: &Entry| {
+            !entry.has_ended && entry.select_examined(&self.members, time).len() < READ_QUORUM
+        };
+        !self.has_uploads_before(time) || self.entries.values().any(is_unknown)
+    }
+
     pub(crate) fn measure_uploads(
         &self,
         live: MemberSet,

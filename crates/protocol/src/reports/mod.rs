@@ -312,6 +312,8 @@ pub struct SetStatus {
     pub has_answered: bool,
     /// Whether that disk could not compare its records with its peers', so that counts may be outdated.
     pub may_omit_keys: bool,
+    /// Whether that disk has yet to examine open uploads, so that `buckets` may omit their parts.
+    pub may_omit_parts: bool,
     /// Whether the set waits for the end of a reset: its own, or one that has overlooked it.
     pub is_reset_pending: bool,
     pub disks: Vec<String>,

@@ -1,15 +1,19 @@
-//! The share of a quota on a set that is down.
+//! The share of a quota on a set that is down, unreachable or restarting.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use barrow_protocol::StoreError;
+use barrow_protocol::envelope::{DiskCall, NodeCall};
+use barrow_protocol::messages::{ReadInventory, ReportQuotaUsage};
 use barrow_types::{NodeId, SetId};
 use tokio::time::sleep;
 
-use super::run_test;
+use super::status::{SECOND, Upload};
+use super::{ONE_SET, drop_calls, run_test};
 use crate::operations::membership::expand_cluster;
-use crate::world::Snapshot;
+use crate::wait::wait_until;
+use crate::world::{Disruption, Disruptions, Snapshot};
 
 const REPORT_TIME: Duration = Duration::from_secs(30);
 
@@ -54,6 +58,66 @@ fn restart_of_all_nodes_omits_no_usage_of_a_set_that_stays_down() -> Result<()> 
         first_nodes.iter().for_each(|&node| world.start_node(node));
         sleep(REPORT_TIME).await;
         assert_eq!(gateway.find_exceeded_quota(bucket).await, Ok(expected));
+        Ok(())
+    })
+}
+
+#[test]
+fn node_that_misses_the_reports_of_one_set_gets_them_from_its_peers() -> Result<()> {
+    run_test(1, &[(4, 3); 2], async |workload| {
+        let (world, name) = (workload.world, &workload.keys[0].name);
+        let get_gateway = |index| world.get_endpoint(NodeId(index)).node.gateway.clone();
+        while get_gateway(0).open_object(name).await.map_or(0, |it| it.info.size) == 0 {
+            workload.put_version(false).await?;
+        }
+        get_gateway(0).set_bucket_quota(&name.bucket, Some(1)).await?;
+        expand_cluster(world, Duration::ZERO).await;
+        sleep(REPORT_TIME).await;
+        // Only set 0 has any usage, and its coordinator is on one of the first 4 nodes.
+        world.network.rules.add_rule(|message| {
+            let is_lost = message.sender.0 < 4
+                && message.receiver == NodeId(7)
+                && message.get_envelope().method == ReportQuotaUsage::METHOD;
+            is_lost.then_some(Disruptions { request: Disruption::Loss, ..Default::default() })
+        });
+        sleep(REPORT_TIME).await;
+        let previous = get_gateway(7).find_exceeded_quota(&name.bucket).await?;
+        assert!(previous.is_some());
+
+        get_gateway(0).delete_object(name, &Default::default(), None).await?;
+        sleep(REPORT_TIME).await;
+        assert!(get_gateway(7).is_within_quota(&name.bucket));
+        Ok(())
+    })
+}
+
+#[test]
+fn restart_of_the_coordinator_omits_no_open_upload() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let (world, bucket) = (workload.world, &workload.keys[0].name.bucket);
+        let node = world.get_endpoint(world.nodes[5]).node;
+        let mut payloads = std::iter::repeat_with(|| workload.generate_payload());
+        let payload = payloads.find(|payload| !payload.bytes.is_empty()).unwrap();
+        Upload::create(workload).await?.send_part(1, payload).await?;
+        node.gateway.set_bucket_quota(bucket, Some(1)).await?;
+        sleep(REPORT_TIME).await;
+        let expected = node.gateway.find_exceeded_quota(bucket).await?;
+        assert!(expected.is_some());
+
+        let rule = drop_calls(world, |_, call| call.method == ReadInventory::METHOD);
+        world.restart_node(world.nodes[0]);
+        for _ in 0..REPORT_TIME.as_secs() * 2 {
+            sleep(SECOND).await;
+            assert_eq!(node.gateway.find_exceeded_quota(bucket).await, Ok(expected));
+        }
+        assert!(node.administration.sample_cluster_status().await.sets[0].may_omit_parts);
+
+        world.network.rules.remove_rule(rule);
+        wait_until("the upload is examined", async || {
+            let set = &node.administration.sample_cluster_status().await.sets[0];
+            Ok(if set.may_omit_parts { Err(anyhow!("it is not")) } else { Ok(()) })
+        })
+        .await?;
         Ok(())
     })
 }

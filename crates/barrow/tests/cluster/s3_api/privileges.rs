@@ -194,6 +194,7 @@ async fn each_key_of_a_bulk_deletion_needs_its_own_rights() -> Result<()> {
 async fn monitoring_key_runs_status_and_reads_or_changes_nothing() -> Result<()> {
     let (cluster, admin) = start_small_cluster(&[]).await?;
     admin.put_object(BUCKET, "master", "content").await?;
+    admin.create_bucket("empty").await?;
     let monitor = add_key(&cluster, "monitor = true").await?;
     cluster.wait_until_healthy().await?;
     // From here on the directory is a workstation that has only the monitoring key's secret.
@@ -201,6 +202,10 @@ async fn monitoring_key_runs_status_and_reads_or_changes_nothing() -> Result<()>
 
     cluster.run_command(&["admin", "status"]).await?;
     cluster.run_command(&["admin", "uploads"]).await?;
+    let usage = cluster.run_command(&["admin", "usage", "empty"]).await?;
+    assert_eq!(usage, "empty: 0 B in 0 objects\n");
+    let absent = cluster.try_command(&["admin", "usage", "absent"]).await?;
+    assert!(String::from_utf8(absent.stderr)?.contains("does not exist"));
     for arguments in [
         &["admin", "inspect", "masters/master"][..],
         &["admin", "verify", "masters/master"],
