@@ -22,6 +22,18 @@ FIND_OVERFLOWS = """
             (isScrollable && element.scrollWidth > element.clientWidth);
     }).map((element) => element.outerHTML.slice(0, 80));
 """
+# Returns the characters of a key that are drawn in full, with an ellipsis where the style draws one.
+READ_VISIBLE_TEXT = """[...element.children].map((span) => {
+    const [box, range, text] = [span.getBoundingClientRect(), new Range(), span.textContent];
+    const visible = text.split("").filter((_, index) => {
+        range.setStart(span.firstChild, index);
+        range.setEnd(span.firstChild, index + 1);
+        const { left, right } = range.getBoundingClientRect();
+        return left >= box.left - 1 && right <= box.right + 1;
+    }).join("");
+    const hasEllipsis = visible !== text && getComputedStyle(span).textOverflow === "ellipsis";
+    return visible + (hasEllipsis ? "…" : "");
+}).join("")"""
 LIST_SAMPLES = 'return (await (await fetch("traffic.json")).json()).samples'
 # The bytes that the graph's samples add up to.
 SUM_STORED_BYTES = """
@@ -79,14 +91,23 @@ def test_page_follows_an_upload_and_the_loss_of_nodes():
         assert page.get_texts("#health") in (["unknown"], ["stale"])
 
 
-def test_request_for_another_host_is_refused():
+def test_request_for_another_host_or_without_the_token_is_refused():
+    def fetch_status_code(path, headers):
+        with closing(HTTPConnection(urlsplit(url).netloc)) as connection:
+            connection.request("GET", path, headers=headers)
+            return connection.getresponse().status
+
     with (
         run_cluster("http") as cluster,
         serve_dashboard(cluster) as (url, _),
-        closing(HTTPConnection(urlsplit(url).netloc)) as connection,
+        serve_dashboard(cluster) as (other_url, _),
     ):
-        connection.request("GET", "/status.json", headers={"Host": "site.example"})
-        assert connection.getresponse().status == 403
+        path = f"{urlsplit(url).path}status.json"
+        assert fetch_status_code(path, {}) == 200
+        assert fetch_status_code(path, {"Host": "site.example"}) == 403
+        for prefix in ["/", urlsplit(other_url).path]:
+            for name in ["", "status.json", "uploads.json", "traffic.json"]:
+                assert fetch_status_code(prefix + name, {}) == 403
 
 
 def test_graph_has_axes_and_survives_a_reload_a_restart_and_the_loss_of_a_node():
@@ -180,3 +201,24 @@ def test_long_keys_and_narrow_windows_keep_the_layout():
         page.click_element("#uploads .key")
         assert page.get_box("#uploads .key")["height"] > 300
         assert page.browser.execute_script(FIND_OVERFLOWS) == []
+
+
+def test_key_is_shown_whole_or_with_an_ellipsis():
+    key = "EP04_MASTER_UHD.MOV"
+    with open_dashboard() as page:
+        s3 = page.cluster.create_client()
+        s3.put_object(Bucket=BUCKET, Key=key, Body=bytes(100_000))
+        start_upload(s3, key, 100_000)
+        s3.put_object(Bucket=BUCKET, Key=LONG_KEY, Body=bytes(100_000))
+        os.kill(page.cluster.description["nodes"][2]["pid"], signal.SIGKILL)
+        long_row = f".risk[data-key$={LONG_KEY}]"
+        for width in (1280, 390):
+            metrics = {"width": width, "height": 720, "deviceScaleFactor": 1, "mobile": False}
+            page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            for selector in ("#uploads .key", ".risk[data-key$=MOV] .key"):
+                assert page.evaluate_on_element(selector, READ_VISIBLE_TEXT) == f"masters/{key}"
+            text = page.evaluate_on_element(f"{long_row} .key", READ_VISIBLE_TEXT)
+            assert text.startswith("masters/W") and "W…W" in text
+        page.click_element(long_row)
+        text = page.evaluate_on_element(f"{long_row} .key", READ_VISIBLE_TEXT)
+        assert text == f"masters/{LONG_KEY}"

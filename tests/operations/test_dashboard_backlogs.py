@@ -28,7 +28,9 @@ def test_backlog_shows_with_its_cause_until_it_is_delivered():
             for key in ["a", "b", "c"]:
                 s3.put_object(Bucket=BUCKET, Key=key)
             page.wait_for_text("#events-tile", "3", "pipeline: oldest")
-            page.wait_for_text("#problems", "webhook pipeline", "500 Internal Server Error")
+            page.wait_for_text(
+                "#problems", "webhook pipeline", "s ago", "500 Internal Server Error"
+            )
             wait_until(lambda: sum(node.sum_metric("barrow_events_backlog") for node in nodes) == 3)
 
             receiver.status = 200

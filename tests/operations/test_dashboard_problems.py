@@ -135,6 +135,28 @@ def test_spare_is_shown_until_it_takes_over_from_a_failed_disk():
         page.wait_for_text("#details", "its member of set 0 has moved to node1/spare0")
 
 
+def test_drained_node_is_needed_until_its_set_has_no_use_for_it():
+    with open_dashboard(node_count=12, spares_per_node=1) as page:
+        s3 = page.cluster.create_client()
+        s3.put_object(Bucket=BUCKET, Key="master", Body=bytes(100_000))
+        page.run_barrow("admin", "drain", "node0", "--wait")
+        wait_for_problem(page, "node0", "drained", "Switch it off", "drain NODE --wait")
+
+        departure = page.fetch_status()["moves"]["departures"][0]
+        page.set_fault(departure["target"], "--error-rate=1")
+        wait_for_problem(page, "node0/disk0", "still needed", "Keep the disk and its node")
+        assert page.get_disk_condition("node0/disk0") == "still needed"
+        assert [it for it in page.get_texts(".next-step") if "Switch it off" in it] == []
+
+
+def test_drained_disk_that_is_pulled_is_no_failure():
+    with open_dashboard(spares_per_node=1) as page:
+        page.run_barrow("admin", "drain", "node0/disk0", "--wait")
+        page.set_fault("node0/disk0", "--error-rate=1")
+        wait_for_problem(page, "node0/disk0", "removed", "None.")
+        assert page.get_disk_condition("node0/disk0") == "removed"
+
+
 def test_no_step_replaces_a_disk_that_its_set_may_need():
     with open_dashboard(node_count=12) as page:
         page.cluster.create_client().put_object(Bucket=BUCKET, Key="master", Body=bytes(100_000))

@@ -92,6 +92,13 @@ def test_upload_is_found_by_its_url_and_its_key_keeps_its_order():
         assert expected in page.run_barrow("admin", "uploads")
 
 
+def test_search_finds_a_key_with_a_decomposed_accent():
+    with open_dashboard() as page:
+        start_upload(page.cluster.create_client(), "Ame\u0301lie", 1000)
+        page.find_static_element("search").send_keys("Am\u00e9lie")
+        page.wait_for_text("#upload-count", "1 found")
+
+
 def test_parts_are_unknown_while_their_set_lacks_a_quorum():
     with open_dashboard(node_count=12) as page:
         start_upload(page.cluster.create_client(), "master", 1000)

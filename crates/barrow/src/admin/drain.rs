@@ -90,7 +90,7 @@ async fn wait_for_drains(client: &AdminClient, names: &[String]) -> Result<()> {
     }
 }
 
-fn is_disk_selected(names: &[String], disk: &str) -> bool {
+pub fn is_disk_selected(names: &[String], disk: &str) -> bool {
     let node = disk.rsplit_once('/').map(|(node, _)| node);
     names.iter().any(|name| name == disk || Some(name.as_str()) == node)
 }

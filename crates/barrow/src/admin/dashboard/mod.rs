@@ -1,7 +1,8 @@
 //! `barrow admin dashboard`: a live page on loopback.
 //!
 //! The page polls this process, which signs the admin calls, so the browser never has the admin
-//! key. The cluster is queried only while a page is open.
+//! key. Every path starts with a random token, because other users of the machine can reach the port.
+//! The cluster is queried only while a page is open.
 
 mod history;
 
@@ -23,6 +24,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::Serialize;
+use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
@@ -58,6 +60,8 @@ pub struct DashboardArguments {
 }
 
 struct Dashboard {
+    /// A slash and the token.
+    path_prefix: String,
     config: ConfigArgument,
     /// The contents of the configuration file, and the client that was created from them.
     client: Mutex<(Option<Vec<u8>>, Arc<AdminClient>)>,
@@ -65,6 +69,12 @@ struct Dashboard {
 }
 
 impl Dashboard {
+    /// Returns the rest of `path`, if that starts with the token.
+    fn strip_token<'a>(&self, path: &'a str) -> Option<&'a str> {
+        let (prefix, rest) = path.split_at_checked(self.path_prefix.len())?;
+        bool::from(prefix.as_bytes().ct_eq(self.path_prefix.as_bytes())).then_some(rest)
+    }
+
     /// Follows changes of the configuration file, such as an expansion. An invalid one is skipped.
     async fn load_client(&self) -> Arc<AdminClient> {
         let mut current = self.client.lock().await;
@@ -81,11 +91,12 @@ impl Dashboard {
 pub async fn serve_dashboard(arguments: DashboardArguments) -> Result<()> {
     let config = arguments.config;
     let client = Mutex::new((None, Arc::new(config.create_admin_client()?)));
-    let dashboard = Arc::new(Dashboard { config, client, history: Mutex::default() });
+    let path_prefix = format!("/{:032x}", rand::random::<u128>());
+    let dashboard = Arc::new(Dashboard { path_prefix, config, client, history: Mutex::default() });
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, arguments.port)).await;
     let listener =
         listener.with_context(|| format!("cannot listen on --port {}", arguments.port))?;
-    println!("The dashboard is at http://{}/", listener.local_addr()?);
+    println!("The dashboard is at http://{}{}/", listener.local_addr()?, dashboard.path_prefix);
     loop {
         let (socket, _) = listener.accept().await?;
         let dashboard = dashboard.clone();
@@ -105,8 +116,13 @@ async fn handle_request(dashboard: &Dashboard, request: Request<Incoming>) -> Re
     if !has_loopback_host(&request) {
         return create_response(StatusCode::FORBIDDEN, "text/plain", "The host must be localhost.");
     }
+    let Some(path) = dashboard.strip_token(request.uri().path()) else {
+        let message =
+            "Open the address that `barrow admin dashboard` has printed. Each start has another.";
+        return create_response(StatusCode::FORBIDDEN, "text/plain", message);
+    };
     let (client, history) = (&dashboard.load_client().await, &dashboard.history);
-    let (content_type, content) = match request.uri().path() {
+    let (content_type, content) = match path {
         "/" => ("text/html", include_str!("page/index.html")),
         "/dashboard.css" => ("text/css", include_str!("page/dashboard.css")),
         "/status.json" => {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use barrow_protocol::records::TargetKind;
-use barrow_protocol::reports::{ClusterStatus, DeliveryBacklog};
+use barrow_protocol::reports::{ClusterStatus, DeliveryBacklog, DeliveryFailure};
 
 use super::{Problem, Severity};
-use crate::admin::output::format_bytes;
+use crate::admin::output::{escape_name, format_bytes};
 
 /// As in the alerts `BarrowEventsDelayed` and `BarrowReplicationDelayed`.
 const MAX_EVENT_AGE: Duration = Duration::from_mins(5);
@@ -34,6 +34,12 @@ pub fn describe_backlog(backlog: &DeliveryBacklog) -> String {
     format!("{amount} of {} keys pending, the oldest for {age}", backlog.key_count)
 }
 
+/// The key comes last, because it can be long. The age shows whether the target has recovered since.
+fn describe_failure(node: &str, failure: &DeliveryFailure) -> String {
+    let DeliveryFailure { error, key, age_seconds, .. } = failure;
+    escape_name(&format!("last error {age_seconds} s ago on {node}: {error}; key {key}"))
+}
+
 pub fn list_delivery_problems(cluster: &ClusterStatus) -> impl Iterator<Item = Problem> {
     sum_backlogs(cluster).into_iter().filter_map(|backlog| {
         let failures = cluster.nodes.iter().flat_map(|node| node.delivery_failures.iter().map(move |it| (node, it)));
@@ -46,7 +52,7 @@ pub fn list_delivery_problems(cluster: &ClusterStatus) -> impl Iterator<Item = P
             // An earlier failure belongs to work that has been delivered since.
             Some((node, failure)) if failure.age_seconds <= backlog.age_seconds => (
                 "failing",
-                format!("{}; {} on {}: {}", describe_backlog(&backlog), failure.key, node.name, failure.error),
+                format!("{}; {}", describe_backlog(&backlog), describe_failure(&node.name, failure)),
                 "Repair the target or its section of the configuration file. Delivery resumes by itself.",
             ),
             _ if backlog.age_seconds >= max_age.as_secs() => (

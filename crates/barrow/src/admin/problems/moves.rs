@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use barrow_protocol::reports::{
-    ClusterStatus, MoveStatus, Obstacle, SpareState, SpareStatus, Takeover,
+    ClusterStatus, Departure, MoveStatus, NodeStatus, Obstacle, SpareState, SpareStatus, Takeover,
 };
 use barrow_types::MoveCause;
 
 use super::Problem;
 use super::Severity::{Notice, Warning};
-use crate::admin::drain::{describe_drain, is_replaced};
+use crate::admin::drain::{describe_drain, is_disk_selected, is_replaced};
 
 const RESUME: &str = "Run `barrow admin resume-spares` once the planned work has ended.";
 const REPLACE_SPARE: &str =
@@ -39,10 +39,38 @@ pub fn list_move_problems(cluster: &ClusterStatus) -> Vec<Problem> {
         let next_step = "None. Its member moves again once another node or rack has a spare.";
         Problem::new(Notice, disk, "lower tolerance", cause, next_step)
     }));
-    let nodes = cluster.nodes.iter().filter(|node| !moves.drained_nodes.contains(&node.name));
-    let spares = nodes.flat_map(|node| &node.spares);
-    problems.extend(spares.filter_map(|spare| find_spare_problem(cluster, spare)));
+    for node in &cluster.nodes {
+        if moves.drained_nodes.contains(&node.name) {
+            problems.extend(list_drained_node_problems(cluster, node));
+        } else {
+            problems.extend(node.spares.iter().filter_map(|it| find_spare_problem(cluster, it)));
+        }
+    }
     problems
+}
+
+/// A node that has been switched off reports no spares, but its departures remain.
+fn list_drained_node_problems(cluster: &ClusterStatus, node: &NodeStatus) -> Vec<Problem> {
+    let name = &node.name;
+    let needed = cluster.moves.departures.iter().filter(|departure| {
+        is_disk_selected(std::slice::from_ref(name), &departure.disk)
+            && !is_replaced(cluster, departure)
+    });
+    let mut problems = Vec::from_iter(needed.map(describe_needed_disk));
+    if problems.is_empty() && node.disks.is_empty() && node.error.is_none() {
+        // Only that command waits for a verdict, and looks for data from before a reset.
+        let next_step = "Switch it off once `barrow admin drain NODE --wait` confirms that.";
+        let cause = "other disks have taken over its members";
+        problems.push(Problem::new(Notice, name, "drained", cause, next_step));
+    }
+    problems
+}
+
+fn describe_needed_disk(Departure { disk, target, .. }: &Departure) -> Problem {
+    let cause = format!("its member has moved to {target}, which is being filled");
+    let next_step =
+        "Keep the disk and its node running until then. Its shards may still be needed.";
+    Problem::new(Notice, disk, "still needed", cause, next_step)
 }
 
 fn find_supply_problem(moves: &MoveStatus) -> Option<Problem> {
@@ -109,9 +137,7 @@ fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Pr
     let (severity, condition, cause, next_step) = match (spare.state, departure) {
         (SpareState::Ready | SpareState::Receiving | SpareState::Erasing, _) => return None,
         (_, Some(departure)) if !is_replaced(cluster, departure) => {
-            let cause =
-                format!("its member has moved to {}, which is being filled", departure.target);
-            (Notice, "vacated", cause, "Keep the disk until then. Its shards may still be needed.")
+            return Some(Problem { path: spare.path.clone(), ..describe_needed_disk(departure) });
         }
         (SpareState::Vacated | SpareState::Foreign, _) if !spare.retired_sets.is_empty() => {
             let sets = Vec::from_iter(spare.retired_sets.iter().map(u32::to_string)).join(", ");
@@ -139,6 +165,12 @@ fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Pr
             }
         }
         (SpareState::Opening | SpareState::Vacated, _) => return None,
+        (SpareState::Failed | SpareState::Unmounted, Some(departure))
+            if departure.cause == MoveCause::Drain =>
+        {
+            let next_step = "None. An empty file system at this path becomes a spare.";
+            (Notice, "removed", format!("it has been drained, and is unusable: {error}"), next_step)
+        }
         (SpareState::Failed, _) => (Warning, "failed spare", error, REPLACE_SPARE),
         (SpareState::Unmounted, _) => {
             (Warning, "unmounted spare", error, "Mount an empty file system at this path.")

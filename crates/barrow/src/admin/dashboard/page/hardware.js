@@ -11,7 +11,7 @@ const SYMBOLS = {
   healthy: "", repairing: "+", behind: "+", checking: "+", small: "<", opening: "↑", blank: "↑",
   "catching up": "↑", slow: "~", "nearly full": "%", full: "F", stalled: "!", failing: "×", failed: "×",
   unmounted: "U", foreign: "≠", down: "?", draining: "→", "lower tolerance": "≈",
-  spare: "S", receiving: "←", vacated: "–", erasing: "–",
+  spare: "S", receiving: "←", "still needed": "K", vacated: "–", removed: "–", erasing: "–",
 };
 const HINT = "A disk's darker part is its used space. Each node ends with its permits in use and its " +
   "waiting parts. Select a disk or a set for details.";
@@ -21,11 +21,17 @@ let status = null;
 let problemsBySubject = null;
 
 const getDiskCondition = (node, disk) => (node.error ? "down" : problemsBySubject.get(disk.id)?.condition ?? "healthy");
-const getSpareCondition = (node, { state }) => (node.error ? "down" : state === "ready" ? "spare" : state);
 const getDiskFullness = (disk) => computeUsedFraction(disk.available_bytes, disk.total_bytes);
 const getSetFullness = ({ load }) => computeUsedFraction(load.free_bytes, load.capacity_bytes);
 const describeSpace = (freeBytes, totalBytes) => totalBytes > 0 &&
   `${formatPercent(computeUsedFraction(freeBytes, totalBytes))} full, ${formatBytes(freeBytes)} free`;
+
+function getSpareCondition(node, { id, state }) {
+  const condition = problemsBySubject.get(id)?.condition;
+  if (node.error) return "down";
+  if (condition === "still needed" || condition === "removed") return condition;
+  return state === "ready" ? "spare" : state;
+}
 
 function describeDisk(node, disk) {
   return joinPhrases(

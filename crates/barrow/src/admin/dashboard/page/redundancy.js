@@ -38,7 +38,7 @@ function renderRisks(sets) {
     `${formatCount(entries.length)} of ${formatCount(totalCount)} shown; barrow admin at-risk lists all at risk` :
     totalCount > 0 ? formatCount(totalCount) : "none known");
   updateChildren(getElement("risks"), entries.map(({ name, id, live_holders: holderCount, repair_error: error }) =>
-    createElement("div", { class: "risk", "data-key": `${id} ${name}` },
+    createElement("div", { class: "risk", tabindex: 0, "data-key": `${id} ${name}` },
       createKey(name),
       createHolderBadge(holderCount),
       id ? createElement("span", { class: "note" }, `upload ${id}`) : null,

@@ -17,6 +17,8 @@ const SORT_KEYS = {
   largest: (upload) => -upload.size,
 };
 
+// macOS can store an accent as a character of its own.
+const normalizeText = (text) => text.normalize().toLowerCase();
 const getSearchText = bindControl("search", renderTable);
 const getOrder = bindControl("order", renderTable);
 let report = null;
@@ -42,8 +44,8 @@ function createRow(upload) {
 function renderTable() {
   if (!report) return;
   const { uploads, upload_count: uploadCount, unavailable_sets: unavailableSets } = report;
-  const words = getSearchText().toLowerCase().split(" ").map((word) => word.replace(/^s3:\/\//, ""));
-  const isMatch = (upload) => words.every((word) => `${upload.name} ${upload.upload_id}`.toLowerCase().includes(word));
+  const words = normalizeText(getSearchText()).split(" ").map((word) => word.replace(/^s3:\/\//, ""));
+  const isMatch = (upload) => words.every((word) => normalizeText(`${upload.name} ${upload.upload_id}`).includes(word));
   const getSortKey = SORT_KEYS[getOrder()];
   const matches = uploads.filter(isMatch).sort((first, second) => getSortKey(first) - getSortKey(second));
   const idleCount = uploads.filter((upload) => upload.is_idle).length;
