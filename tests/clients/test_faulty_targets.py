@@ -18,7 +18,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from botocore.auth import S3SigV4Auth
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from cluster import REGION, run_cluster, wait_until
@@ -34,7 +34,7 @@ from test_replication import (
     upload_parts,
 )
 
-BUCKETS = [f"masters-{index}" for index in range(12)]
+BUCKETS = [f"masters-{index}" for index in range(13)]
 
 
 class ReverseProxy(ThreadingHTTPServer):
@@ -141,6 +141,17 @@ def test_copy_whose_response_has_over_100_headers_is_verified(sites):
     sites.source.put_object(Bucket=bucket, Key="film", Body=b"second")
     sites.wait_until_copied()
     assert len(sites.target.list_object_versions(Bucket=bucket)["Versions"]) == 2
+
+
+def test_object_with_the_most_metadata_entries_is_copied(sites):
+    bucket = create_replicated_bucket(sites, "direct")
+    query = "&".join(f"x-amz-meta-{index:03}=" for index in range(580))
+    request = AWSRequest("PUT", f"{sites.first.endpoint}/{bucket}/film?{query}")
+    credentials = Credentials(sites.first.access_key, sites.first.secret_key)
+    S3SigV4QueryAuth(credentials, "s3", REGION).add_auth(request)
+    assert sites.first.send_request("PUT", request.url, body=b"master")[0] == 200
+    sites.wait_until_copied()
+    assert len(sites.target.list_object_versions(Bucket=bucket)["Versions"]) == 1
 
 
 @pytest.mark.parametrize(

@@ -24,8 +24,8 @@ use crate::{ClientOptions, Error, Result};
 
 /// Older connections are not reused, because a request could cross the server's idle close.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
-/// An object can have as many headers as a request, and a response adds those of the server and its proxies.
-const MAX_HEADER_COUNT: usize = 256;
+/// An object can have about 640 stored headers, and a response adds those of the server and its proxies.
+const MAX_HEADER_COUNT: usize = 700;
 /// Version 2 of the PROXY protocol with the command LOCAL: the sender is itself the client.
 const LOCAL_PROXY_HEADER: &[u8] = b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0";
 

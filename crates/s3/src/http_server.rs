@@ -40,6 +40,10 @@ pub(crate) const MAX_HEADER_SIZE: usize = 32 << 10;
 
 pub(crate) const MAX_HEADER_COUNT: usize = 100;
 
+/// The limit for another site. A presigned URL can give an object about 640 stored headers, and its copy
+/// has each in a header.
+const MAX_REPLICATION_HEADER_COUNT: usize = 700;
+
 /// The most that one system call reads from a body. Its chunks reach the store without a copy.
 pub(crate) const MAX_BUFFER_SIZE: usize = 512 << 10;
 
@@ -160,7 +164,7 @@ impl Connection {
             .timer(TokioTimer::new())
             .header_read_timeout(self.service.config.idle_timeout)
             .max_header_size(MAX_HEADER_SIZE)
-            .max_headers(MAX_HEADER_COUNT)
+            .max_headers(MAX_REPLICATION_HEADER_COUNT)
             .max_buf_size(MAX_BUFFER_SIZE);
         // hyper keeps the read buffer that a large body has grown, also while the connection is
         // idle or its next request waits for a permit. So each upload ends hyper's state, and a

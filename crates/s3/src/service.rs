@@ -24,11 +24,13 @@ use crate::authentication::{
 };
 use crate::connection::ConnectionState;
 use crate::error::{ErrorCode, Result, S3Error, shorten_text};
+use crate::http_server::MAX_HEADER_COUNT;
 use crate::operation::Operation;
 use crate::operations::run_operation;
 use crate::payload::Payload;
 use crate::protocol::client::ClientProfile;
 use crate::protocol::query::Query;
+use crate::protocol::stamps::find_replication_header;
 use crate::protocol::target::parse_target;
 use crate::protocol::time::format_http_date;
 use crate::request::Request;
@@ -134,6 +136,13 @@ impl Service {
         let admit_response = |response| {
             self.pools.documents.admit_response(response, &exchange.connection.slot.eviction)
         };
+        let header_count = head.headers.len();
+        if header_count > MAX_HEADER_COUNT && find_replication_header(&head.headers).is_none() {
+            let message = format!(
+                "The request has {header_count} headers, but the limit is {MAX_HEADER_COUNT}."
+            );
+            return Err(ErrorCode::RequestHeaderSectionTooLarge.with_message(message));
+        }
         let target = parse_target(&head, &self.config.domains)?;
         let is_admin_call =
             target.bucket.starts_with('_') && head.uri.path().starts_with(ADMIN_PATH_PREFIX);
