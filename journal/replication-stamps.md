@@ -61,6 +61,21 @@ Its properties have these exceptions, each of which `docs/replication.md` states
 - MinIO ignores the condition of a delete marker, which can therefore hide an object that its client has just written.
 - A repeat that is in flight can return a version which its origin has just deleted.
 
+### A review of five exceptions
+
+They had been added together with the broken links. Each was removed in turn, and its violation traced.
+
+| Exception | Seeds to its violation | Verdict |
+|---|---|---|
+| Any delete marker may hide a newer object at MinIO | Not run | **Narrowed.** MinIO has no such condition, but that excuses only a marker whose key has changed since the worker read it |
+| `compare` may list the older of two versions of one origin | 4,954 and 20,707 | **Removed.** It hid [a bug](bugs/compare_lists_first_copy_of_repeat.md) |
+| After an upgrade, only the other site's `compare` need list a difference | 7,316 | Kept. A replica of 0.5.0 has returned a deleted version above the origin's marker. If the origin listed that, its `--requeue` would revive the version at both sites. The other site's restores the marker, and the changelog has every site run `compare` |
+| A failback may need `--requeue` if the first site has restored a replica | Under 25,000 | Kept. The runbook's step 3 always has `--requeue`. A raised order has no time, so `compare` cannot tell that restore from one by a client of the remote, which it must list |
+| After one failback, the next need not make the second site's version current | 39,540 | **Narrowed** to rules without markers. Step 4 has then put a late first copy above the second site's marker, and the first site rightly keeps that marker |
+
+One violation remains, at seed 21,880 of the two-way upgrade. A version lands on top at a site that has a backlog of the same key. The other site then
+repeats each version of that backlog as it arrives, instead of only the last.
+
 ## Costs
 
 - Simultaneous writes at two sites converge with up to one duplicate each, also under retention.

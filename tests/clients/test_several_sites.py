@@ -25,7 +25,7 @@ from test_replication import (
     upload_parts,
 )
 
-BUCKETS = [f"masters-{index}" for index in range(9)]
+BUCKETS = [f"masters-{index}" for index in range(12)]
 TWO_WAY = [(0, 1), (1, 0)]
 
 
@@ -222,3 +222,59 @@ def test_two_way_returns_no_retention_to_the_site_that_has_set_it(network):
     network.wait_until_idle()
     modes = [s3.head_object(**target).get("ObjectLockMode") for s3 in [first, second]]
     assert modes == [None, "GOVERNANCE"]
+
+
+def read_modes(clients, target):
+    return [s3.head_object(**target).get("ObjectLockMode") for s3 in clients]
+
+
+def test_origin_passes_on_the_retention_of_a_replica(network):
+    bucket, (first, second, _) = network.create_bucket([*TWO_WAY, (0, 2)]), network.clients
+    target = {"Bucket": bucket, "Key": "reel/a"}
+    first.put_object(**target, Body=b"master")
+    network.wait_until_idle()
+    retention = {"Mode": "COMPLIANCE", "RetainUntilDate": get_future_date(1)}
+    second.put_object_retention(**target, Retention=retention)
+    network.wait_until_idle(1, 0)
+    assert read_modes(network.clients, target) == ["COMPLIANCE"] * 3
+
+
+def test_removed_retention_returns_neither_to_a_duplicate_nor_with_one(network, tmp_path):
+    def repeat_master_at_its_origin():
+        version_id = second.put_object(**target, Body=b"mistake")["VersionId"]
+        network.wait_until_idle()
+        second.delete_object(**target, VersionId=version_id)
+        network.wait_until_idle()
+
+    bucket, (first, second, _) = network.create_bucket(TWO_WAY), network.clients
+    target, path = {"Bucket": bucket, "Key": "reel/a"}, tmp_path / "master"
+    path.write_bytes(bytes(PART_SIZE + 1))
+    upload_parts(first, path, bucket, "reel/a")
+    network.wait_until_idle()
+    repeat_master_at_its_origin()
+    with network.break_link(1, 0):
+        retention = {"Mode": "GOVERNANCE", "RetainUntilDate": get_future_date(3650)}
+        first.put_object_retention(**target, Retention=retention)
+        network.wait_until_idle(0)
+        first.put_object_retention(**target, Retention={}, BypassGovernanceRetention=True)
+    network.wait_until_idle()
+    assert read_modes([first, second], target) == [None, "GOVERNANCE"]
+
+    repeat_master_at_its_origin()
+    assert network.compare_copies(1, bucket, "--requeue") == (0, ["removed retention"])
+    network.wait_until_idle()
+    assert read_modes([first, second], target) == [None, "GOVERNANCE"]
+
+
+def test_retention_that_a_replica_has_removed_returns_from_no_other_site(network):
+    bucket = network.create_bucket(itertools.permutations(range(3), 2))
+    (first, second, third), target = network.clients, {"Bucket": bucket, "Key": "reel/a"}
+    first.put_object(**target, Body=b"master")
+    network.wait_until_idle()
+    with network.break_link(2, 1):
+        retention = {"Mode": "GOVERNANCE", "RetainUntilDate": get_future_date(3650)}
+        first.put_object_retention(**target, Retention=retention)
+        wait_until(lambda: read_modes([second, third], target) == ["GOVERNANCE"] * 2)
+        second.put_object_retention(**target, Retention={}, BypassGovernanceRetention=True)
+    network.wait_until_idle()
+    assert read_modes(network.clients, target) == ["GOVERNANCE", None, "GOVERNANCE"]

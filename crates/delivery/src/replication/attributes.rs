@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use barrow_protocol::records::{AttributeChange, CopyReason, CopyWork, HoldStamps, Version};
-use barrow_types::{ObjectInfo, Retention, RetentionMode, Timestamp};
+use barrow_types::{ObjectInfo, Timestamp};
 
 use super::decisions::LocalEntry;
-use crate::error::{DeliveryError, DeliveryResult};
-use crate::targets::RemoteObject;
+use crate::error::DeliveryResult;
+use crate::targets::{RemoteKey, RemoteObject};
 
 pub(super) type Tags = BTreeMap<String, String>;
 
@@ -19,7 +19,7 @@ pub(super) struct ObservedCopy<'a> {
     pub object: &'a RemoteObject,
     /// `None` unless [`LocalEntry::needs_tags`].
     pub tags: Option<Tags>,
-    pub has_stamps: bool,
+    pub remote: &'a RemoteKey,
     /// The earliest time that may be the true one, by the clock that enforces the version's lock.
     pub now: Timestamp,
 }
@@ -44,6 +44,11 @@ pub(super) struct MergedAttributes<'a> {
     pub tags: &'a Tags,
     pub tags_stamp: u64,
     pub hold: HoldStamps,
+    /// Whether another version has newer tags, and sends them itself. It may have a copy of its own, and no
+    /// later change would then reach that of this version.
+    pub are_tags_superseded: bool,
+    /// The same for the hold.
+    pub is_hold_superseded: bool,
 }
 
 impl<'a> LocalEntry<'a> {
@@ -71,6 +76,7 @@ impl<'a> LocalEntry<'a> {
         let (own, origin_id) = (self.version, self.version.get_origin_id());
         let mut newest = (own.stamps.tags, own.label.sequence, &object.attributes.tags);
         let mut hold = own.get_hold_stamps();
+        let mut senders = Vec::new();
         for version in versions.iter().filter(|it| it.label != own.label) {
             if let Some(other) = version.object.as_ref().filter(|other| other.etag == object.etag)
                 && version.get_origin_id() == origin_id
@@ -78,9 +84,17 @@ impl<'a> LocalEntry<'a> {
                 let tags = (version.stamps.tags, version.label.sequence, &other.attributes.tags);
                 newest = newest.max(tags);
                 hold.merge_stamps(&version.get_hold_stamps());
+                senders.extend(version.has_active_copy(self.destination).then_some(version));
             }
         }
-        MergedAttributes { tags: newest.2, tags_stamp: newest.0, hold }
+        MergedAttributes {
+            are_tags_superseded: senders.iter().any(|it| it.stamps.tags > own.stamps.tags),
+            is_hold_superseded: hold != own.get_hold_stamps()
+                && senders.iter().any(|it| it.get_hold_stamps() == hold),
+            tags: newest.2,
+            tags_stamp: newest.0,
+            hold,
+        }
     }
 
     /// Returns what `work` must change of `copy`. A copy that `is_new` must have all attributes.
@@ -94,21 +108,20 @@ impl<'a> LocalEntry<'a> {
         let mut plan = AttributePlan::default();
         let Some(object) = &self.version.object else { return Ok(plan) };
         let adds_all = work.repairs || is_new || self.has_reason(CopyReason::Publication);
-        let MergedAttributes { tags, tags_stamp, mut hold } =
-            self.merge_attributes(object, versions);
-        let is_between_replicas = self.version.has_arrived() && copy.object.source_id.is_some();
-        let sends_retention =
-            work.sends_retention || (work.forwards_retention && is_between_replicas);
-        let (extension, mode_change) = match adds_all || sends_retention {
-            true => plan_retention(object, copy)?,
-            false => (None, None),
-        };
-        plan.changes.extend(extension);
+        let MergedAttributes {
+            tags,
+            tags_stamp,
+            mut hold,
+            are_tags_superseded,
+            is_hold_superseded,
+        } = self.merge_attributes(object, versions);
+        let retention = self.plan_retention(object, copy, work, adds_all)?;
+        plan.changes.extend(retention.extension);
 
         let (is_held, remote_hold) =
             (hold.is_held(), copy.object.stamps.get_hold(copy.object.lock));
         let releases = work.sends_hold && !is_held && remote_hold.is_held();
-        if copy.has_stamps {
+        if copy.remote.site.is_some() {
             // The remote may have got the hold before it had stamps.
             if releases {
                 hold.release_unstamped_hold();
@@ -131,59 +144,27 @@ impl<'a> LocalEntry<'a> {
         let are_tags_due =
             (adds_all || work.sends_tags) && copy.tags.as_ref().is_some_and(|it| it != tags);
         let remote_stamp = copy.object.stamps.tags;
-        if !copy.has_stamps {
+        if copy.remote.site.is_none() {
             plan.changes.extend(are_tags_due.then(|| AttributeChange::Tags(tags.clone())));
         } else if tags_stamp > remote_stamp || (tags_stamp == remote_stamp && are_tags_due) {
             plan.changes
                 .push(AttributeChange::StampedTags { tags: tags.clone(), stamp: tags_stamp });
         }
+        plan.changes.retain(|change| match change {
+            AttributeChange::Tags(_) | AttributeChange::StampedTags { .. } => !are_tags_superseded,
+            AttributeChange::LegalHold(_) | AttributeChange::StampedHold(_) => !is_hold_superseded,
+            _ => true,
+        });
         // This comes last, because it needs a further right.
-        plan.changes.extend(mode_change);
+        plan.changes.extend(retention.mode_change);
         Ok(plan)
     }
-}
-
-/// Returns the changes that give `copy` at least the date of the retention of `object`, and its mode.
-fn plan_retention(
-    object: &ObjectInfo,
-    copy: &ObservedCopy,
-) -> DeliveryResult<(Option<AttributeChange>, Option<AttributeChange>)> {
-    let Some(required) = find_binding_retention(object, copy.now) else { return Ok((None, None)) };
-    let actual = copy.object.lock.retention.filter(|actual| actual.until > copy.now);
-    let (mode, until) = (actual.unwrap_or(required).mode, required.until);
-    let extension = actual.is_none_or(|actual| ends_earlier(actual, required)).then_some(
-        AttributeChange::Retention {
-            retention: Some(Retention { mode, until }),
-            bypasses_governance: false,
-        },
-    );
-    if mode != RetentionMode::Governance || required.mode != RetentionMode::Compliance {
-        return Ok((extension, None));
-    }
-    if actual.is_some_and(|actual| ends_earlier(required, actual)) {
-        let reason = "the copy has a governance retention that is longer than the version's compliance retention";
-        return Err(DeliveryError::Mismatch(reason.into()));
-    }
-    let retention = Some(required);
-    Ok((extension, Some(AttributeChange::Retention { retention, bypasses_governance: true })))
-}
-
-/// A remote refuses a date in the past.
-pub(super) fn find_binding_retention(object: &ObjectInfo, now: Timestamp) -> Option<Retention> {
-    object.attributes.lock.retention.filter(|retention| retention.until > now)
-}
-
-/// Some servers store whole seconds. A stored date can be rounded up into the year 10000, which no
-/// request can express.
-fn ends_earlier(retention: Retention, other: Retention) -> bool {
-    const LAST_SECOND_OF_9999: u64 = 253_402_300_799;
-    retention.until.0 / 1000 < LAST_SECOND_OF_9999.min(other.until.0 / 1000)
 }
 
 pub(super) fn get_attribute_name(change: &AttributeChange) -> &'static str {
     match change {
         AttributeChange::Tags(_) | AttributeChange::StampedTags { .. } => "tags",
-        AttributeChange::Retention { .. } => "retention",
+        AttributeChange::Retention { .. } | AttributeChange::StampedRetention { .. } => "retention",
         AttributeChange::LegalHold(_) | AttributeChange::StampedHold(_) => "legal hold",
     }
 }

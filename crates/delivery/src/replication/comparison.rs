@@ -202,6 +202,6 @@ async fn compare_version<'a>(
     let Some(object) = &copy else { return comparison.compare_version(entry, None, is_head) };
     let tags = Some(finder.get_client().read_tags(&finder.key, &object.id).await?);
     let now = read_lock_time(key, version).await?;
-    let copy = ObservedCopy { object, tags, has_stamps: remote.site.is_some(), now };
+    let copy = ObservedCopy { object, tags, remote, now };
     comparison.compare_version(entry, Some(&copy), is_head)
 }

@@ -99,6 +99,7 @@ impl<'a> KeyComparison<'a> {
         let is_visible = |change: &&AttributeChange| match change {
             AttributeChange::StampedHold(hold) => hold.is_held() != is_held_there,
             AttributeChange::StampedTags { tags, .. } => copy.tags.as_ref() != Some(tags),
+            AttributeChange::StampedRetention { retention, .. } => retention.is_some(),
             _ => true,
         };
         let merged = entry.merge_attributes(object, self.versions);
@@ -113,6 +114,9 @@ impl<'a> KeyComparison<'a> {
             Some(change) => Some(Finding::Difference(get_attribute_name(change), repair)),
             None if plan.is_hold_released => Some(Finding::Difference("legal hold", repair)),
             None if must_replace_tags => Some(Finding::Difference("tags", repair)),
+            None if entry.is_retention_removed(object, copy) => {
+                Some(Finding::Note("removed retention"))
+            }
             None if has_newer_tags => Some(Finding::Note("newer tags")),
             None => {
                 (is_held_there && !merged.hold.is_held()).then_some(Finding::Note("further hold"))

@@ -10,8 +10,8 @@
 //!   conditional on the remote object that the worker saw, and its last byte is sent only while the
 //!   worker has the claim (`object`).
 //!
-//! `decisions` and `attributes` say what to write. A version is complete once its copy has been read
-//! back (`verification`), and a queue ends once the right version is current there (`head`).
+//! `decisions`, `attributes` and `retention` say what to write. A version is complete once its copy has been
+//! read back (`verification`), and a queue ends once the right version is current there (`head`).
 
 mod attributes;
 mod comparison;
@@ -27,6 +27,7 @@ mod object;
 mod part_distribution;
 mod part_tasks;
 mod recovery;
+mod retention;
 mod transfers;
 mod validation;
 mod verification;

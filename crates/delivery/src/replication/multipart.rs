@@ -70,8 +70,10 @@ impl QueueRun<'_> {
         UploadedParts { upload_id, parts }: &UploadedParts,
         write: RemoteWrite<'_>,
     ) -> DeliveryResult<()> {
-        // The upload has the tags of its creation, which may be older than their stamp is now.
-        let write = RemoteWrite { stamps: &Stamps { tags: 0, ..write.stamps.clone() }, ..write };
+        // The upload has the tags and the retention of its creation, which may be older than their stamps are now.
+        let mut stamps = Stamps { tags: 0, ..write.stamps.clone() };
+        stamps.retention.changes.clear();
+        let write = RemoteWrite { stamps: &stamps, ..write };
         self.confirm_claim().await?;
         Ok(finder.get_client().complete_upload(&finder.key, upload_id, copy, parts, write).await?)
     }

@@ -3,7 +3,7 @@
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
     CopyOutcome, CopyReason, SOURCE_DATE_HEADER, SOURCE_ORDER_HEADER, SOURCE_VERSION_HEADER,
-    Version,
+    Stamps, Version,
 };
 use barrow_set_client::ObjectStream;
 use barrow_types::{ObjectInfo, Timestamp, mark_rare_branch};
@@ -12,11 +12,11 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
-use super::attributes::find_binding_retention;
 use super::decisions::{LocalEntry, Step};
 use super::lookup::CopyFinder;
 use super::multipart::UploadedParts;
 use super::part_tasks::count_sent_bytes;
+use super::retention::find_binding_retention;
 use super::verification::read_lock_time;
 use super::{QueueRun, is_deadline_near};
 use crate::error::{DeliveryError, DeliveryResult, TargetError};
@@ -50,23 +50,21 @@ impl QueueRun<'_> {
                 Step::RepeatCopy => !has_sent && self.is_head(version).await?,
                 Step::VerifyCopy => false,
             };
-            match copy {
+            match &copy {
                 Some(copy) if !needs_copy => {
-                    return self.finish_copy(finder, entry, (&remote, &copy), has_sent).await;
+                    return self.finish_copy(finder, entry, (&remote, copy), has_sent).await;
                 }
                 // The remote sends on only the changes of a copy, and may not have to repeat it itself.
                 // A change that it refuses can still arrive with the repeat.
-                Some(copy) => {
-                    match self.verify_copy(finder, entry, (&remote, &copy), false).await {
-                        Err(error) if !error.is_refusal() => return Err(error),
-                        _ => {}
-                    }
-                }
+                Some(copy) => match self.verify_copy(finder, entry, (&remote, copy), false).await {
+                    Err(error) if !error.is_refusal() => return Err(error),
+                    _ => {}
+                },
                 None => {}
             }
             // Without versioning, the write would destroy the current object.
             finder.check_versioning(Some(&remote)).await?;
-            match self.write_version(finder, entry, &remote, &mut uploaded).await {
+            match self.write_version(finder, entry, (&remote, copy.as_ref()), &mut uploaded).await {
                 Ok(_) if version.object.is_none() => {
                     return Ok((CopyOutcome::Verified { remote_id: None }, true));
                 }
@@ -103,20 +101,19 @@ impl QueueRun<'_> {
         &mut self,
         finder: &CopyFinder,
         entry: LocalEntry<'_>,
-        observed: &RemoteKey,
+        (observed, repeated): (&RemoteKey, Option<&RemoteObject>),
         uploaded: &mut Option<UploadedParts>,
     ) -> DeliveryResult<bool> {
-        let (version, stamps) = (entry.version, &entry.describe_stamps());
-        let write = RemoteWrite { observed, stamps };
-        let Some(object) = &version.object else {
+        let (version, now) = (entry.version, read_lock_time(self.key, entry.version).await?);
+        let (copy, stamps) = describe_write(entry, observed, repeated, now);
+        let write = RemoteWrite { observed, stamps: &stamps };
+        let Some(copy) = copy else {
             let deadline = self.confirm_claim().await?;
             let result = finder.get_client().add_delete_marker(&finder.key, write, deadline).await;
             return result.map(|()| true).map_err(DeliveryError::from_write);
         };
-        let now = read_lock_time(self.key, version).await?;
-        let copy = describe_copy(version, object, observed, now);
         match uploaded {
-            _ if object.etag.part_count.is_none() => self.send_whole(finder, &copy, write).await?,
+            _ if copy.etag.part_count.is_none() => self.send_whole(finder, &copy, write).await?,
             Some(parts) => self.complete_upload(finder, &copy, parts, write).await?,
             None => {
                 *uploaded = self.upload_parts(finder, version, &copy).await?;
@@ -192,13 +189,28 @@ impl QueueRun<'_> {
     }
 }
 
-/// Returns `object` with the attributes of its copy. A replica keeps the id and date of its original.
-pub(super) fn describe_copy(
-    version: &Version,
-    object: &ObjectInfo,
+/// Returns the copy of `entry` unless that is a delete marker, and its stamps. `repeated` is the copy that
+/// `remote` has already.
+pub(super) fn describe_write(
+    entry: LocalEntry,
     remote: &RemoteKey,
+    repeated: Option<&RemoteObject>,
     now: Timestamp,
-) -> ObjectInfo {
+) -> (Option<ObjectInfo>, Stamps) {
+    let (version, mut stamps) = (entry.version, entry.describe_stamps());
+    let Some(object) = &version.object else { return (None, stamps) };
+    let mut copy = describe_copy(version, object, remote);
+    // The replica can have a retention that the origin has removed, or the default of its own bucket.
+    if let Some(original) = repeated.filter(|_| entry.has_stamped_origin_at(remote)) {
+        copy.attributes.lock.retention = original.lock.retention;
+        stamps.retention = original.stamps.retention.clone();
+    }
+    copy.attributes.lock.retention = find_binding_retention(&copy, now);
+    (Some(copy), stamps)
+}
+
+/// Returns `object` with the metadata of its copy. A replica keeps the id and date of its original.
+fn describe_copy(version: &Version, object: &ObjectInfo, remote: &RemoteKey) -> ObjectInfo {
     let mut copy = object.clone();
     let date = humantime::format_rfc3339_millis(object.modified.to_system_time()).to_string();
     for (name, value) in
@@ -212,6 +224,5 @@ pub(super) fn describe_copy(
         let order = version.get_order().to_string();
         copy.attributes.headers.insert(SOURCE_ORDER_HEADER.to_owned(), order.into());
     }
-    copy.attributes.lock.retention = find_binding_retention(object, now);
     copy
 }

@@ -62,7 +62,7 @@ impl QueueRun<'_> {
             false => None,
         };
         let now = read_lock_time(self.key, entry.version).await?;
-        let copy = &ObservedCopy { object: copy, tags, has_stamps: remote.site.is_some(), now };
+        let copy = &ObservedCopy { object: copy, tags, remote, now };
         let plan = entry.plan_attributes(&[], copy, work, is_new)?;
         if plan.is_empty() || !entry.needs_other_versions(work) {
             return Ok(plan);

@@ -3,7 +3,7 @@
 use barrow_config::Right;
 use barrow_delivery::RemoteSite;
 use barrow_protocol::StoreError;
-use barrow_protocol::records::{Stamps, VersioningStatus};
+use barrow_protocol::records::{RetentionStamps, Stamps, VersioningStatus};
 use barrow_types::VersionId;
 use http::HeaderName;
 
@@ -35,7 +35,7 @@ pub fn authorize_replication(request: &Request) -> Result<bool> {
             let message = format!("{STAMPS_HEADER} needs the current release on every node.");
             return Err(ErrorCode::ServiceUnavailable.with_message(message));
         }
-        if !stamps.hold.is_empty() {
+        if !stamps.hold.is_empty() || stamps.retention != RetentionStamps::default() {
             request.require_right(&request.target, Right::Lock)?;
         }
     }

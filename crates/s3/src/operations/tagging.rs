@@ -38,6 +38,10 @@ pub async fn change_attributes(request: &Request, change: AttributeChange) -> Re
             AttributeChange::StampedTags { tags, stamp: stamps.tags }
         }
         (AttributeChange::LegalHold(_), Some(stamps)) => AttributeChange::StampedHold(stamps.hold),
+        (AttributeChange::Retention { retention, bypasses_governance }, Some(stamps)) => {
+            let changes = stamps.retention.changes;
+            AttributeChange::StampedRetention { retention, bypasses_governance, changes }
+        }
         (change, _) => change,
     };
     let mut response = Response::default();

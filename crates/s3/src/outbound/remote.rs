@@ -17,7 +17,8 @@ use barrow_delivery::{
 };
 use barrow_protocol::StoreError;
 use barrow_protocol::records::{
-    AttributeChange, REPLICATION_REQUEST_HEADER, SOURCE_ORDER_HEADER, SOURCE_VERSION_HEADER, Stamps,
+    AttributeChange, REPLICATION_REQUEST_HEADER, RetentionStamps, SOURCE_ORDER_HEADER,
+    SOURCE_VERSION_HEADER, Stamps,
 };
 use barrow_set_client::ObjectStream;
 use barrow_signature::{decode_query, encode_component};
@@ -295,7 +296,8 @@ impl Remote for HttpRemote {
             AttributeChange::Tags(ref tags) | AttributeChange::StampedTags { ref tags, .. } => {
                 ("PutObjectTagging", "tagging", format_tagging(tags))
             }
-            AttributeChange::Retention { retention, .. } => {
+            AttributeChange::Retention { retention, .. }
+            | AttributeChange::StampedRetention { retention, .. } => {
                 ("PutObjectRetention", "retention", format_retention(retention))
             }
             AttributeChange::LegalHold(is_held) => {
@@ -310,9 +312,15 @@ impl Remote for HttpRemote {
             .with_query("versionId", id);
         let add_stamps =
             |request: Request, stamps| request.with_header(STAMPS_HEADER, format_json(&stamps));
+        if let AttributeChange::Retention { bypasses_governance: true, .. }
+        | AttributeChange::StampedRetention { bypasses_governance: true, .. } = change
+        {
+            request = request.with_header("x-amz-bypass-governance-retention", "true");
+        }
         request = match change {
-            AttributeChange::Retention { bypasses_governance: true, .. } => {
-                request.with_header("x-amz-bypass-governance-retention", "true")
+            AttributeChange::StampedRetention { changes, .. } => {
+                let retention = RetentionStamps { changes: changes.clone(), ..Default::default() };
+                add_stamps(request, Stamps { retention, ..Stamps::default() })
             }
             &AttributeChange::StampedTags { stamp, .. } => {
                 add_stamps(request, Stamps { tags: stamp, ..Stamps::default() })

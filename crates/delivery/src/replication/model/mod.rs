@@ -31,6 +31,9 @@ enum Operation {
     Release,
     Tag,
     Retain,
+    /// Sets a governance retention, which can be shorter than the previous one.
+    Govern,
+    RemoveRetention,
     DeleteRule,
     PutRule,
     /// `compare --requeue`
@@ -44,6 +47,7 @@ const WRITES: &[Operation] = &[Put, Put, AddMarker];
 const ORDER: &[Operation] = &[Put, Put, PutExcluded, AddMarker, Delete, Delete, Tag, Requeue];
 const LOCKS: &[Operation] = &[Put, Delete, Hold, Hold, Release, Release, Tag, Retain, Requeue];
 const CHANGES: &[Operation] = &[Hold, Release, Tag, Retain];
+const RETENTIONS: &[Operation] = &[Govern, Govern, RemoveRetention, Tag];
 const EVERYTHING: &[Operation] =
     &[Put, Put, PutExcluded, AddMarker, Delete, Delete, Expire, Hold, Release, Tag, Retain];
 const RULES: &[Operation] =
@@ -85,6 +89,11 @@ const CHAIN: Scenario = Scenario {
     ..ONE_WAY
 };
 const TRIANGLE: Scenario = Scenario { links: &[(0, 1), (0, 2), (1, 2)], route_count: 2, ..CHAIN };
+const MESH: Scenario = Scenario {
+    links: &[(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)],
+    max_operation_count: 6,
+    ..TRIANGLE
+};
 
 /// Fails with the shortest trace of each violated property. In a trace, `0:Put@3` is an operation at site
 /// 0 and time 3, `[1]` the index of its version, and `01` a step of the worker from site 0 to site 1.
@@ -135,18 +144,58 @@ fn two_way_keeps_its_promises() {
 
 #[test]
 fn three_sites_keep_their_promises() {
-    let links = &[(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];
     let to_minio = Scenario { kinds: &[Barrow, Barrow, Minio], has_equal_objects: false, ..CHAIN };
-    let mesh = Scenario { links, max_operation_count: 6, ..TRIANGLE };
     check_scenarios(&[
         CHAIN,
         to_minio,
         Scenario { operations: &[&[Put, Delete, Tag], &[], &[]], ..to_minio },
         TRIANGLE,
         Scenario { operations: &[WRITES, &[], &[]], ..TRIANGLE },
-        mesh,
-        Scenario { operations: &[LOCKS, CHANGES, CHANGES], ..mesh },
+        MESH,
+        Scenario { operations: &[LOCKS, CHANGES, CHANGES], ..MESH },
     ]);
+}
+
+#[test]
+fn each_retention_arrives_everywhere_once() {
+    const WITH_WRITES: &[Operation] = &[Put, Put, Delete, Govern, Govern, RemoveRetention, Tag];
+    const WITH_PUT: &[Operation] = &[Put, Govern, Govern, RemoveRetention, Tag];
+    let star = Scenario {
+        links: &[(0, 1), (0, 2), (1, 0)],
+        operations: &[WITH_PUT, RETENTIONS, &[]],
+        ..CHAIN
+    };
+    let everywhere = &[WITH_PUT, RETENTIONS, RETENTIONS];
+    check_scenarios(&[
+        Scenario { operations: &[WITH_PUT, RETENTIONS], ..TWO_WAY },
+        Scenario { operations: &[WITH_WRITES, WITH_WRITES], ..TWO_WAY },
+        Scenario { operations: &[WITH_PUT, &[Govern, Requeue, DeleteRule, PutRule]], ..TWO_WAY },
+        Scenario { operations: &[WITH_PUT, &[], &[]], ..CHAIN },
+        star,
+        Scenario { kinds: &[Barrow, Barrow, Minio], has_equal_objects: false, ..star },
+        Scenario { links: &[(0, 1), (1, 0), (1, 2), (2, 1)], operations: everywhere, ..CHAIN },
+        Scenario { links: &[(0, 1), (1, 2), (2, 0)], operations: everywhere, ..CHAIN },
+        Scenario { operations: everywhere, ..MESH },
+    ]);
+}
+
+/// Few random histories delay the second link for this long.
+#[test]
+fn later_changes_of_a_repeat_leave_no_difference_in_its_first_copy() {
+    let scenario = &Scenario { kinds: &[Barrow, Barrow, Minio], has_equal_objects: false, ..CHAIN };
+    for seed in 0..100 {
+        let mut world = World::new(scenario, seed);
+        let mut delayed = world.workers.remove_entry(&(1, 2));
+        for operations in [&[Put, Put, Delete, Tag][..], &[Tag, Hold]] {
+            for &operation in operations {
+                world.run_operation(0, operation).unwrap();
+                world.drain_workers().unwrap();
+            }
+            world.workers.extend(delayed.take());
+            world.drain_workers().unwrap();
+        }
+        assert_eq!(world.check_idle_sites(), Ok(()), "{}", world.trace.join(" "));
+    }
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use barrow_protocol::records::{Version, select_destinations};
 
 use super::Operation::{self, *};
-use super::site::{KEY, SiteKind, create_destination, find_write_time, is_held};
+use super::site::{
+    KEY, SiteKind, create_destination, find_retention_end, find_write_time, is_held,
+};
 use super::world::{Event, World};
 use crate::replication::findings::Finding;
 
@@ -13,10 +15,6 @@ const ORDER_OPERATIONS: &[Operation] = &[Put, PutExcluded, AddMarker, Delete, Ex
 
 fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
     if condition { Ok(()) } else { Err(violation) }
-}
-
-fn find_retention_end(version: &Version) -> Option<u64> {
-    Some(version.object.as_ref()?.attributes.lock.retention?.until.0)
 }
 
 fn find_tag_time(version: &Version) -> Option<u64> {
@@ -67,11 +65,13 @@ impl World<'_> {
     }
 
     /// Checks what a step of the worker of `source` has done to the `previous` versions of `target`.
+    /// `is_outdated` if it has written after a change of the key that it has not seen.
     pub fn check_write(
         &self,
         source: usize,
         target: usize,
         previous: &[Version],
+        is_outdated: bool,
     ) -> Result<(), Violation> {
         let versions = self.sites[target].list_versions();
         for (old, new) in previous.iter().zip(&versions) {
@@ -90,6 +90,9 @@ impl World<'_> {
                 "a hold ends that no client has released",
             )?;
             require(find_retention_end(new) >= find_retention_end(old), "a retention shrinks")?;
+            if find_retention_end(new) != find_retention_end(old) {
+                self.check_new_retention(target, new)?;
+            }
             let may_be_older = self.has_clock_errors
                 || !self.has_stamps(source, target)
                 || self.list_events(&[Requeue]).next().is_some();
@@ -125,9 +128,10 @@ impl World<'_> {
             )?;
         }
         // MinIO ignores the condition of a delete marker.
+        let is_unconditional = is_outdated && self.sites[target].kind == SiteKind::Minio;
         if let Some(covered) =
             previous.last().filter(|it| !it.has_arrived()).and_then(find_write_time)
-            && (is_repeat || (write_time.is_none() && self.sites[target].kind != SiteKind::Minio))
+            && (is_repeat || (write_time.is_none() && !is_unconditional))
             && !self.has_clock_errors
             && self.has_stamps(source, source)
         {
@@ -147,6 +151,16 @@ impl World<'_> {
             )?;
         }
         Ok(())
+    }
+
+    /// Replication has given `version` of `target` its retention.
+    fn check_new_retention(&self, target: usize, version: &Version) -> Result<(), Violation> {
+        let (write_time, end) = (find_write_time(version), find_retention_end(version));
+        let is_removed = self
+            .removed_retentions
+            .iter()
+            .any(|it| (it.site, it.write_time, Some(it.end)) == (target, write_time, end));
+        require(!is_removed, "a retention returns that a client has removed")
     }
 
     /// Each restore, late copy or simultaneous write may repeat one version for each route.
@@ -260,7 +274,16 @@ impl World<'_> {
             }
             let find_longest =
                 |versions: &[Version]| versions.iter().filter_map(find_retention_end).max();
-            require(find_longest(&copies) >= find_longest(&own), "a retention has not arrived")?;
+            let longest = find_longest(&own);
+            // A client's shorter retention can overtake its longer one on another route.
+            let may_be_overtaken =
+                self.scenario.route_count > 1 && self.has_differences(source, target);
+            let is_removed = self.removed_retentions.iter().any(|it| {
+                (it.site == target || may_be_overtaken)
+                    && it.write_time == Some(time)
+                    && Some(it.end) >= longest
+            });
+            require(find_longest(&copies) >= longest || is_removed, "a retention has not arrived")?;
         }
         Ok(())
     }
@@ -288,17 +311,9 @@ impl World<'_> {
                 && (source == 0
                     || self.scenario.route_count == 1
                     || self.list_events(&[Delete, Expire]).next().is_none());
-            // The older of two versions of one origin gets no later change, which its copy may have got.
-            let is_newest = |version: &Version| {
-                find_write_time(version)
-                    .is_none_or(|time| self.list_copies(source, time).last() == Some(version))
-            };
-            let findings = self.list_findings(source, target);
-            let is_listed = findings.iter().any(|(version, finding)| {
-                matches!(finding, Finding::Difference(..)) && is_newest(version)
-            });
+            let is_overtaken = self.scenario.route_count > 1 && !self.removed_retentions.is_empty();
             return require(
-                !is_listed || !has_one_client || is_upgraded,
+                !is_listed || !has_one_client || is_upgraded || is_overtaken,
                 "compare lists equal sites",
             );
         }
@@ -313,10 +328,10 @@ impl World<'_> {
         if source != 0 && has_one_writer && !is_origin_selected {
             return Ok(());
         }
+        // If release 0.5.0 has returned a deleted version to this site, only the other has the right state.
+        let is_listed_there = is_upgraded && is_two_way && self.has_differences(target, source);
         require(
-            is_listed
-                || is_remote_change
-                || (is_upgraded && is_two_way && self.has_differences(target, source)),
+            is_listed || is_remote_change || is_listed_there,
             "another version is current at the remote, and compare exits with 0",
         )?;
         let has_only_writes = self.list_events(&[PutExcluded, Delete, Expire]).next().is_none()
@@ -347,9 +362,10 @@ impl World<'_> {
             )?;
         }
         // A change that was pending at the failover can stay on top, unless the second site has a later one.
-        let operations = &[Put, PutExcluded, AddMarker, Delete, FailBack];
-        let last =
-            self.list_events(operations).rfind(|it| (it.site, it.operation) != (1, FailBack));
+        // Unless step 4 copies markers, it can leave an older version current there, above the last marker.
+        let last = self
+            .list_events(&[Put, PutExcluded, AddMarker, Delete, FailBack])
+            .rfind(|it| it.operation != FailBack || (it.site == 0 && !self.copies_markers));
         let is_written_there = last.is_some_and(|it| it.site == 1 && it.operation != Delete);
         let is_in_sync = is_new_site || self.list_events(ORDER_OPERATIONS).all(|it| it.site == 1);
         let must_agree = !versions.is_empty() && (is_written_there || is_in_sync);

@@ -45,6 +45,10 @@ pub fn find_write_time(version: &Version) -> Option<u64> {
         .ok()
 }
 
+pub fn find_retention_end(version: &Version) -> Option<u64> {
+    Some(version.object.as_ref()?.attributes.lock.retention?.until.0)
+}
+
 pub fn is_held(version: &Version) -> bool {
     version.object.as_ref().is_some_and(|it| it.attributes.lock.legal_hold == Some(true))
 }

@@ -7,7 +7,7 @@ use super::site::{KEY, Site, VIEW, create_destination};
 use crate::replication::attributes::{AttributePlan, ObservedCopy};
 use crate::replication::decisions::{LocalEntry, Step};
 use crate::replication::findings::{Finding, KeyComparison, list_compared_versions};
-use crate::replication::object::describe_copy;
+use crate::replication::object::describe_write;
 use crate::targets::{RemoteKey, RemoteObject, RemoteWrite};
 
 /// Before every retention of the model.
@@ -15,10 +15,26 @@ const LOCK_TIME: Timestamp = Timestamp(0);
 
 /// What a worker does next. A crash loses it.
 pub enum Task {
-    Observe { version: Version, has_sent: bool },
-    Write { version: Version, object: Option<Box<ObjectInfo>>, observed: Box<RemoteKey> },
-    Change { remote_id: String, change: AttributeChange, next: Box<Task> },
-    Record { version: Version, outcome: CopyOutcome, is_current: bool },
+    Observe {
+        version: Version,
+        has_sent: bool,
+    },
+    Write {
+        version: Version,
+        object: Option<Box<ObjectInfo>>,
+        stamps: Stamps,
+        observed: Box<RemoteKey>,
+    },
+    Change {
+        remote_id: String,
+        change: AttributeChange,
+        next: Box<Task>,
+    },
+    Record {
+        version: Version,
+        outcome: CopyOutcome,
+        is_current: bool,
+    },
     Finish(CopyQueue),
 }
 
@@ -60,18 +76,13 @@ fn find_copy(
 
 fn observe_copy<'a>(
     remote: &Site,
-    key: &RemoteKey,
+    key: &'a RemoteKey,
     object: &'a RemoteObject,
     needs_tags: bool,
 ) -> ObservedCopy<'a> {
     let tags =
         remote.find_version(&object.id).and_then(|it| it.object).map(|it| it.attributes.tags);
-    ObservedCopy {
-        object,
-        tags: tags.filter(|_| needs_tags),
-        has_stamps: key.site.is_some(),
-        now: LOCK_TIME,
-    }
+    ObservedCopy { object, tags: tags.filter(|_| needs_tags), remote: key, now: LOCK_TIME }
 }
 
 impl Worker {
@@ -83,9 +94,8 @@ impl Worker {
             Some(Task::Observe { version, has_sent }) => {
                 Some(self.plan_task(site, remote, destination, version, has_sent))
             }
-            Some(Task::Write { version, object, observed }) => {
-                let stamps = &describe_entry(site, &version, destination).describe_stamps();
-                let write = RemoteWrite { observed: &observed, stamps };
+            Some(Task::Write { version, object, stamps, observed }) => {
+                let write = RemoteWrite { observed: &observed, stamps: &stamps };
                 let has_sent = remote.receive_version(object.map(|it| *it), write).is_ok();
                 Some(match has_sent && version.object.is_none() {
                     true => Task::Record {
@@ -196,12 +206,12 @@ impl Worker {
             }
             Step::VerifyCopy => false,
         };
-        let create_write = |version: Version| {
-            let object = version
-                .object
-                .as_ref()
-                .map(|it| describe_copy(&version, it, &key, LOCK_TIME).into());
-            Task::Write { version, object, observed: key.clone().into() }
+        let (object, stamps) = describe_write(entry, &key, copy.as_ref(), LOCK_TIME);
+        let create_write = |version| Task::Write {
+            version,
+            object: object.map(Box::new),
+            stamps,
+            observed: key.clone().into(),
         };
         let Some(copy) = copy else { return create_write(version) };
         let (work, versions) = (entry.get_work(), site.list_versions());

@@ -8,8 +8,10 @@ use barrow_types::{ObjectAttributes, Retention, RetentionMode, Timestamp};
 use fastrand::Rng;
 
 use super::properties::Violation;
-use super::site::{Site, SiteKind, VIEW, create_destination, find_write_time, is_held};
-use super::worker::{Worker, compare_sites, requeue_version};
+use super::site::{
+    Site, SiteKind, VIEW, create_destination, find_retention_end, find_write_time, is_held,
+};
+use super::worker::{Task, Worker, compare_sites, requeue_version};
 use super::{Operation, Scenario};
 use crate::replication::findings::Finding;
 
@@ -33,6 +35,13 @@ pub struct Event {
     pub is_sequential: bool,
 }
 
+/// A retention that a client has shortened or removed. No two operations set the same `end`.
+pub struct RemovedRetention {
+    pub site: usize,
+    pub write_time: Option<u64>,
+    pub end: u64,
+}
+
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub sites: Vec<Site>,
@@ -41,6 +50,7 @@ pub struct World<'a> {
     pub copies_markers: bool,
     pub has_clock_errors: bool,
     pub events: Vec<Event>,
+    pub removed_retentions: Vec<RemovedRetention>,
     pub trace: Vec<String>,
     /// Its worker takes no step while the clients work.
     broken_link: Option<(usize, usize)>,
@@ -60,6 +70,7 @@ impl<'a> World<'a> {
             copies_markers: random.bool(),
             has_clock_errors: scenario.has_clock_errors && random.bool(),
             events: Vec::new(),
+            removed_retentions: Vec::new(),
             trace: Vec::new(),
             broken_link: None,
             random,
@@ -248,6 +259,22 @@ impl<'a> World<'a> {
                 let retention = Some(Retention { mode: RetentionMode::Compliance, until });
                 Some(AttributeChange::Retention { retention, bypasses_governance: false })
             }
+            (Operation::Govern | Operation::RemoveRetention, Some(version))
+                if write_time.is_some() =>
+            {
+                let until = Timestamp(self.random.u64(2..5) * START_MS + time * 1000);
+                let retention = (operation == Operation::Govern)
+                    .then_some(Retention { mode: RetentionMode::Governance, until });
+                let removed_end =
+                    find_retention_end(version).filter(|&end| retention.is_none() || until.0 < end);
+                self.removed_retentions.extend(removed_end.map(|end| RemovedRetention {
+                    site: index,
+                    write_time,
+                    end,
+                }));
+                self.trace.extend(retention.map(|it| format!("until={}", it.until.0 / START_MS)));
+                Some(AttributeChange::Retention { retention, bypasses_governance: true })
+            }
             (Operation::DeleteRule, _) => {
                 targets.iter().for_each(|&target| site.put_rule(target, None));
                 None
@@ -339,9 +366,11 @@ impl<'a> World<'a> {
                 return Ok(true);
             }
             let [site, remote] = self.sites.get_disjoint_mut([source, target]).unwrap();
+            let is_outdated = matches!(&worker.task, Some(Task::Write { observed, .. })
+                if observed.unique_id != remote.describe_key(true).unique_id);
             if worker.run_step(site, remote) {
                 self.trace.push(format!("{source}{target}"));
-                self.check_write(source, target, &previous)?;
+                self.check_write(source, target, &previous, is_outdated)?;
                 return Ok(true);
             }
         }

@@ -7,6 +7,7 @@
 mod events;
 mod index;
 mod replication;
+mod retention;
 mod stamps;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::events::*;
 pub use self::index::*;
 pub use self::replication::*;
+pub use self::retention::*;
 pub use self::stamps::*;
 
 /// The notification and replication rules of a bucket.

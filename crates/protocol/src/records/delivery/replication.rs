@@ -183,9 +183,8 @@ pub struct CopyWork {
     pub restores: bool,
     /// A scan or an operator asks for whatever the copy lacks.
     pub repairs: bool,
-    /// Like `sends_retention` and `restores`, for a change that has arrived from another site. Neither
-    /// has a stamp that would show it to be outdated, so they travel only away from the version's origin.
-    pub forwards_retention: bool,
+    /// Like `restores`, for a restore that has arrived from another site. A delete marker without a stamp
+    /// cannot show it to be outdated, so it replaces none at the version's origin.
     pub forwards_restore: bool,
 }
 
@@ -196,7 +195,6 @@ impl CopyWork {
         sends_retention: false,
         restores: false,
         repairs: true,
-        forwards_retention: false,
         forwards_restore: false,
     };
 
@@ -207,7 +205,6 @@ impl CopyWork {
             sends_retention: self.sends_retention || other.sends_retention,
             restores: self.restores || other.restores,
             repairs: self.repairs || other.repairs,
-            forwards_retention: self.forwards_retention || other.forwards_retention,
             forwards_restore: self.forwards_restore || other.forwards_restore,
         }
     }

@@ -1,4 +1,4 @@
-//! What two sites need to agree on the order of a key's versions, and on their holds and tags.
+//! What two sites need to agree on the order of a key's versions, and on their locks and tags.
 //!
 //! A *stamp* is the time of a client's change in microseconds, above every earlier stamp of its key.
 //! Replication sends stamps with each write, so that a delayed or returning change undoes no later one.
@@ -10,6 +10,7 @@ use barrow_types::{ClusterId, ObjectLock, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::retention::RetentionStamps;
 use crate::records::version::{Version, VersionLabel};
 
 /// The stamp of a version is its sequence times this, which leaves room to raise one in between.
@@ -95,7 +96,7 @@ impl HoldStamps {
     }
 }
 
-fn is_plausible(stamp: u64) -> bool {
+pub(super) fn is_plausible(stamp: u64) -> bool {
     stamp < convert_to_stamp(MAX_SEQUENCE)
 }
 
@@ -112,12 +113,14 @@ pub struct Stamps {
     pub order: u64,
     pub tags: u64,
     pub hold: HoldStamps,
+    pub retention: RetentionStamps,
 }
 
 impl Stamps {
     pub fn is_plausible(&self) -> bool {
         [self.created, self.order, self.tags].into_iter().all(is_plausible)
             && self.hold.is_plausible()
+            && self.retention.is_plausible()
     }
 
     /// Returns `None` if the version has no such stamp, and `origin_id` is no version id of Barrow.
@@ -192,6 +195,10 @@ impl Version {
             order: self.get_order().max(1),
             tags: self.stamps.tags,
             hold: self.get_hold_stamps(),
+            retention: RetentionStamps {
+                changes: self.stamps.retention.changes.clone(),
+                ..RetentionStamps::default()
+            },
         }
     }
 }

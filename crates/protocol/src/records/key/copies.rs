@@ -342,7 +342,12 @@ impl KeyRecord {
         }
         let reason =
             if version.has_arrived() { CopyReason::Replica } else { CopyReason::Publication };
-        let work = CopyWork { forwards_restore: version.is_order_raised(), ..CopyWork::default() };
+        let work = CopyWork {
+            // A destination may have got the version by another route, before those changes.
+            sends_retention: !version.stamps.retention.changes.is_empty(),
+            forwards_restore: version.is_order_raised(),
+            ..CopyWork::default()
+        };
         for destination in select_destinations(rules, &self.key.key, version.object.as_ref()) {
             self.mark_pending(&mut version, destination, (reason, work), policy);
         }

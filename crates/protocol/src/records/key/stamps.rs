@@ -6,10 +6,11 @@ use barrow_types::{ObjectAttributes, Timestamp};
 
 use super::{AttributeChange, KeyError, KeyRecord};
 use crate::records::delivery::{
-    ChangeSource, CopyWork, STAMPS_PER_MILLISECOND, Stamps, convert_to_sequence, convert_to_stamp,
+    ChangeSource, CopyWork, RetentionAuthor, STAMPS_PER_MILLISECOND, Stamps, convert_to_sequence,
+    convert_to_stamp, ends_earlier,
 };
 use crate::records::order::SIGNING_RESOLUTION;
-use crate::records::version::{Version, WritePolicy};
+use crate::records::version::{Version, VersionLabel, WritePolicy};
 
 impl KeyRecord {
     /// Returns a stamp that no version which this key has ever had exceeds.
@@ -85,10 +86,11 @@ impl KeyRecord {
     }
 }
 
-/// Changes the tags or the hold of a version with `attributes` and `stamps`, which `is_replicated`.
+/// Changes the tags or the lock of the version `label` with `attributes` and `stamps`, which `is_replicated`.
 /// Returns what its copies then need, or `None` if the change is not to be sent on.
 pub(super) fn apply_stamped_change(
     (attributes, stamps): (&mut ObjectAttributes, &mut Stamps),
+    label: VersionLabel,
     is_replicated: bool,
     change: &AttributeChange,
     policy: &WritePolicy,
@@ -139,14 +141,27 @@ pub(super) fn apply_stamped_change(
             (attributes.lock.legal_hold, stamps.hold) = (Some(hold.is_held()), hold);
             return Ok(Some(work));
         }
-        // No copy's retention is ever shortened, so this needs no stamp and cannot loop.
         &AttributeChange::Retention { retention, .. } => {
-            let is_changed =
-                std::mem::replace(&mut attributes.lock.retention, retention) != retention;
-            (work.sends_retention, work.forwards_retention) = (is_from_client, !is_from_client);
-            return Ok(
-                (is_from_client || (is_changed && policy.delivery.has_stamps)).then_some(work)
-            );
+            let previous = std::mem::replace(&mut attributes.lock.retention, retention);
+            if needs_stamp && is_from_client {
+                let author = RetentionAuthor { site, sequence: label.sequence };
+                stamps.retention.record_client_change(author, (previous, retention), policy.now);
+            }
+            work.sends_retention = true;
+        }
+        AttributeChange::StampedRetention { retention, changes, .. } => {
+            let previous = attributes.lock.retention;
+            // A change of the mode bypasses governance, and a client may have extended the date meanwhile.
+            let is_shorter = retention
+                .zip(previous)
+                .is_some_and(|(new, old)| ends_earlier(new.until, old.until));
+            let actual = retention.or(previous);
+            changes.iter().for_each(|&change| stamps.retention.merge_change(change, actual));
+            if is_shorter || !stamps.retention.is_plausible() {
+                return Err(KeyError::PreconditionFailed);
+            }
+            attributes.lock.retention = actual;
+            return Ok(Some(CopyWork { sends_retention: true, ..work }));
         }
     }
     Ok(is_from_client.then_some(work))

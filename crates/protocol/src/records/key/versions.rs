@@ -11,7 +11,7 @@ use super::{FileRetention, KeyError, KeyRecord, PublishedObject};
 use crate::records::bucket::VersioningStatus;
 use crate::records::conditions::WriteConditions;
 use crate::records::delivery::{
-    ChangeSource, EventKind, HoldStamps, SOURCE_VERSION_HEADER, Stamps,
+    ChangeSource, EventKind, HoldStamps, RetentionChange, SOURCE_VERSION_HEADER, Stamps,
 };
 use crate::records::version::{
     HistorySummary, Version, VersionLabel, VersionSummary, VersionUpdate, WritePolicy,
@@ -33,6 +33,13 @@ pub enum AttributeChange {
     },
     /// The holds and releases that another site knows.
     StampedHold(HoldStamps),
+    /// What the version needs to satisfy the `changes` that another site knows. It has no effect if the
+    /// version has applied them all. Without `retention`, it only records them.
+    StampedRetention {
+        retention: Option<Retention>,
+        bypasses_governance: bool,
+        changes: Vec<RetentionChange>,
+    },
 }
 
 impl AttributeChange {
@@ -42,8 +49,10 @@ impl AttributeChange {
                 true => EventKind::TaggingDelete,
                 false => EventKind::TaggingPut,
             }),
-            Self::Retention { .. } => Some(EventKind::RetentionPut),
-            Self::LegalHold(_) | Self::StampedHold(_) => None,
+            Self::Retention { .. } | Self::StampedRetention { retention: Some(_), .. } => {
+                Some(EventKind::RetentionPut)
+            }
+            Self::LegalHold(_) | Self::StampedHold(_) | Self::StampedRetention { .. } => None,
         }
     }
 }
@@ -151,13 +160,24 @@ impl KeyRecord {
         if is_lock_changed && !policy.has_object_lock {
             return Err(KeyError::ObjectLockDisabled);
         }
-        if let AttributeChange::Retention { retention, bypasses_governance } = *change {
+        if let AttributeChange::StampedRetention { changes, .. } = change
+            && changes.iter().all(|it| version.stamps.retention.has_applied(it))
+        {
+            return Ok(label);
+        }
+        if let AttributeChange::Retention { retention, bypasses_governance }
+        | AttributeChange::StampedRetention {
+            retention: retention @ Some(_),
+            bypasses_governance,
+            ..
+        } = *change
+        {
             policy.check_lock(label, |time| {
                 attributes.lock.permits_retention(retention, time, bypasses_governance)
             })?;
         }
         let target = (attributes, &mut version.stamps);
-        let work = apply_stamped_change(target, is_replicated, change, policy)?;
+        let work = apply_stamped_change(target, label, is_replicated, change, policy)?;
         // A writer that still believes versioning to be off must not replace a locked null version.
         self.adopt_policy(policy);
         if let Some(kind) = change.find_event_kind() {
