@@ -9,11 +9,10 @@ use std::time::Duration;
 use barrow_admission::TransferablePermit;
 use barrow_protocol::StoreError;
 use barrow_set_client::{Retry, WriteKind, run_with_deadline};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::state::Gateway;
 
-const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// An operation is repeated after this long even if its set is still down, since another may do.
 const MAX_QUORUM_WAIT: Duration = Duration::from_secs(2);
 
@@ -63,14 +62,10 @@ impl Gateway {
             {
                 break last_cause;
             }
-            let wait_for_quorum = async {
-                while let Some(set) = &failed_set
-                    && set.check_write_quorum().await.is_err()
-                {
-                    sleep(QUORUM_POLL_INTERVAL).await;
-                }
-            };
-            _ = timeout_at(deadline.min(Instant::now() + MAX_QUORUM_WAIT), wait_for_quorum).await;
+            if let Some(set) = failed_set {
+                let wait_end = deadline.min(Instant::now() + MAX_QUORUM_WAIT);
+                _ = timeout_at(wait_end, set.wait_for_write_quorum()).await;
+            }
         };
         Err(if may_take_effect { StoreError::OutcomeUnknown } else { error })
     }

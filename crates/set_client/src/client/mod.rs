@@ -3,6 +3,7 @@
 pub(crate) mod load;
 pub(crate) mod members;
 pub(crate) mod observations;
+mod quorum_poll;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use tokio::time::Instant;
 
 use self::members::Members;
 use self::observations::SetObservations;
+use self::quorum_poll::QuorumPoll;
 use crate::clock::ClockState;
 use crate::error::CallError;
 use crate::nodes::NodeClient;
@@ -54,6 +56,8 @@ pub struct SetState {
     pub(crate) queue: QueueState,
     pub(crate) nodes: NodeClient,
     observations: Mutex<SetObservations>,
+    /// Held by the request that polls for all.
+    last_quorum_poll: tokio::sync::Mutex<Option<QuorumPoll>>,
 }
 
 impl Deref for SetClient {
@@ -108,6 +112,7 @@ impl SetClient {
             queue: QueueState::default(),
             nodes,
             observations,
+            last_quorum_poll: Default::default(),
         }))
     }
 

@@ -1,18 +1,27 @@
-//! Writes between the pages of a listing.
+//! Writes between the pages of a listing, and many listings that wait for a set.
 
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use barrow_gateway::{ListEntry, ListRequest};
-use barrow_protocol::messages::{DiskScan, DiskScanRequest, ScanIndexes};
+use barrow_protocol::StoreError;
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::{DiskScan, DiskScanRequest, Ping, ScanIndexes};
 use barrow_protocol::records::{ALL_OBJECTS_SCOPE, KeyRecord};
 use barrow_protocol::selection::{Position, Selection};
 use barrow_rpc::MAX_MESSAGE_SIZE;
 use barrow_types::encoding::{decode_value, encode_value};
 use barrow_types::{NodeId, ObjectData, ObjectInfo, ObjectKey, VersionId};
+use futures::future::{join, try_join_all};
+use tokio::time::{Instant, sleep_until};
 
 use super::pause::put_object;
-use super::{ONE_SET, run_test};
+use super::{ONE_SET, drop_calls, run_test};
+use crate::client::create_deadlines;
 
 #[test]
 fn listing_does_not_restart_after_a_replaced_null_version_of_the_first_release() -> Result<()> {
@@ -71,6 +80,36 @@ fn listing_of_long_keys_fits_the_replies_of_dense_nodes() -> Result<()> {
             assert!(!scan.rows.is_empty());
             assert!(next.ends_with(format!("{:01024}", scan.rows.len()).as_bytes()));
         }
+        Ok(())
+    })
+}
+
+#[test]
+fn requests_that_wait_for_a_set_share_their_polls() -> Result<()> {
+    const OUTAGE: Duration = Duration::from_secs(10);
+    run_test(1, ONE_SET, async |workload| {
+        let (world, node) = (workload.world, workload.world.nodes[0]);
+        let gateway = world.get_endpoint(node).node.gateway.clone();
+        let (set, ping_count) = (gateway.cluster.get_local_set(), Arc::new(AtomicUsize::new(0)));
+        let counter = ping_count.clone();
+        let rule = drop_calls(world, move |sender, call| {
+            let is_ping = sender == node && call.method == Ping::METHOD;
+            counter.fetch_add(is_ping.into(), Relaxed);
+            is_ping
+        });
+        let outage_end = Instant::now() + OUTAGE;
+        let error = StoreError::from_write_quorum(set.id, 1);
+        let read = || ready(if Instant::now() < outage_end { Err(error.clone()) } else { Ok(()) });
+        let deadlines = create_deadlines(2 * OUTAGE);
+        let reads = (0..100).map(|_| gateway.retry_during_outage("a read", deadlines, None, read));
+        let end_outage = async {
+            sleep_until(outage_end).await;
+            world.network.rules.remove_rule(rule);
+        };
+        join(try_join_all(reads), end_outage).await.0?;
+        // One request alone sends 12 pings twice a second.
+        assert!((1..1000).contains(&ping_count.load(Relaxed)), "{ping_count:?}");
+        assert!(outage_end.elapsed() < Duration::from_secs(2), "{:?}", outage_end.elapsed());
         Ok(())
     })
 }
