@@ -2,11 +2,14 @@
 
 import hmac
 import json
+import os
 import shutil
+import signal
 import socket
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 from urllib.parse import unquote_plus
 
 import pytest
@@ -269,6 +272,27 @@ def test_removing_the_rule_of_a_dead_webhook_drops_its_events(cluster, s3, bucke
     put_rules(s3, bucket)
     assert "QueueConfigurations" not in s3.get_bucket_notification_configuration(Bucket=bucket)
     wait_until(lambda: "closed" not in list_backlogs(cluster))
+
+
+def test_node_without_the_webhook_drops_no_event_of_a_deleted_bucket():
+    with serve_in_thread(Receiver()) as receiver, run_cluster("http") as cluster:
+        path, s3 = Path(cluster.description["config"]), cluster.create_client()
+        previous_text = path.read_text()
+        cluster.add_settings([f"webhooks.late.url={receiver.url}", "webhooks.late.buckets=*"])
+        path.write_text(previous_text)
+        os.kill(cluster.description["nodes"][2]["pid"], signal.SIGHUP)
+        s3.create_bucket(Bucket="show")
+        put_rules(s3, "show", create_rule("late"))
+        receiver.status = 500
+        for index in range(10):
+            s3.put_object(Bucket="show", Key=f"reel-{index}")
+            s3.delete_object(Bucket="show", Key=f"reel-{index}")
+        s3.delete_bucket(Bucket="show")
+        failure_count = len(receiver.failed_bodies)
+        # Each failure passes the next attempt to one of the two other nodes.
+        wait_until(lambda: len(receiver.failed_bodies) > failure_count + 20)
+        receiver.status = 200
+        receiver.wait_for_records("show", 20)
 
 
 def test_rule_that_cannot_work_is_refused_with_its_cause(cluster, s3, bucket):

@@ -27,12 +27,19 @@ impl Delivery {
         let (target, local) = (queue.get_target(), self.gateway.cluster.node);
         let delegate = self.change_state(&target, |state| state.delegate);
         let node = delegate.filter(|_| predecessor != Predecessor::None).unwrap_or(local);
+        let has_webhook = matches!(&queue, OutboxQueue::Events(name, _)
+            if self.get_targets().get_webhook(name, &key.name.bucket).is_ok());
         let result = if node == local {
-            Some(self.attempt_locally(key, queue, predecessor).await)
+            Some(self.attempt_locally(key, queue, predecessor, has_webhook).await)
         } else {
             mark_rare_branch!("a node delegates an attempt on a queue");
-            let call =
-                AttemptDelivery { set: key.set.id, key: key.name.clone(), queue, predecessor };
+            let call = AttemptDelivery {
+                set: key.set.id,
+                key: key.name.clone(),
+                queue,
+                predecessor,
+                has_webhook,
+            };
             self.attempt_on_node(node, &call).await
         };
         match result {
@@ -65,9 +72,12 @@ impl Delivery {
         key: &LocatedKey,
         queue: OutboxQueue,
         predecessor: Predecessor,
+        caller_has_webhook: bool,
     ) -> DeliveryResult<()> {
         match queue {
-            OutboxQueue::Events(name, queue) => self.deliver_events(key, &name, queue.events).await,
+            OutboxQueue::Events(name, queue) => {
+                self.deliver_events(key, &name, queue.events, caller_has_webhook).await
+            }
             OutboxQueue::Copies(destination, queue) => {
                 Box::pin(self.copy_versions(key, &destination, queue, predecessor)).await
             }
@@ -99,7 +109,7 @@ impl Delivery {
 
     /// Handles [`AttemptDelivery`]. The attempt occupies a slot of the caller, not of this node.
     pub async fn attempt_for_peer(self: &Arc<Self>, call: AttemptDelivery) -> AttemptProgress {
-        let AttemptDelivery { set, key, queue, predecessor } = call;
+        let AttemptDelivery { set, key, queue, predecessor, has_webhook } = call;
         let Some(set) = self.gateway.cluster.find_set(set) else {
             return AttemptProgress::Failed(format!("the node does not know set {}", set.0));
         };
@@ -109,7 +119,9 @@ impl Delivery {
             let (delivery, registration) = (self.clone(), self.register_queue(&key, target));
             let key = self.locate_on_set(&key, set);
             async move {
-                let Err(error) = delivery.attempt_locally(&key, queue, predecessor).await else {
+                let Err(error) =
+                    delivery.attempt_locally(&key, queue, predecessor, has_webhook).await
+                else {
                     return AttemptProgress::Succeeded;
                 };
                 let reason = error.format_excerpt();

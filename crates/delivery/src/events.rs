@@ -27,17 +27,21 @@ impl Delivery {
     }
 
     /// Sends `events`, which 9 disks have accepted, and then those that the key gets meanwhile.
+    /// `caller_has_webhook` describes the node that has delegated the attempt, whose file may be newer.
     pub(crate) async fn deliver_events(
         &self,
         key: &LocatedKey,
         name: &str,
         mut events: Vec<Event>,
+        caller_has_webhook: bool,
     ) -> DeliveryResult<()> {
         while let Some(last) = events.last() {
             let mut acknowledged = None;
             let result = self.send_events(key, name, &events, &mut acknowledged).await;
+            let is_removed =
+                !caller_has_webhook && matches!(result, Err(DeliveryError::Unconfigured(_)));
             let result = match result {
-                Err(error) if self.is_webhook_unused(key, name, &error).await? => {
+                Err(_) if self.is_webhook_unused(key, name, is_removed).await? => {
                     tracing::warn!(webhook = name, key = %key.name, "dropped events without a rule");
                     acknowledged = Some(last.sequencer);
                     Ok(())
@@ -73,17 +77,17 @@ impl Delivery {
         Ok(())
     }
 
-    /// Returns whether the events that have failed with `error` may be dropped: the bucket no longer
-    /// has a rule for the webhook, or both the bucket and the webhook are gone.
+    /// Returns whether failed events may be dropped: the bucket no longer has a rule for the webhook,
+    /// or the bucket is gone and the webhook `is_removed` from the configuration.
     async fn is_webhook_unused(
         &self,
         key: &LocatedKey,
         name: &str,
-        error: &DeliveryError,
+        is_removed: bool,
     ) -> Result<bool, StoreError> {
         match self.gateway.get_key_bucket(key).await {
             Ok(it) => Ok(it.settings.list_notification_rules().iter().all(|it| it.webhook != name)),
-            Err(StoreError::NoSuchBucket) => Ok(matches!(error, DeliveryError::Unconfigured(_))),
+            Err(StoreError::NoSuchBucket) => Ok(is_removed),
             Err(error) => Err(error),
         }
     }

@@ -41,6 +41,8 @@ pub struct AttemptDelivery {
     pub key: ObjectKey,
     pub queue: OutboxQueue,
     pub predecessor: Predecessor,
+    /// Whether the caller's configuration has the webhook. The node then drops no events for lack of it.
+    pub has_webhook: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
