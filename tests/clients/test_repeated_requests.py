@@ -120,7 +120,13 @@ def test_repeated_copy_names_no_source_version_that_it_has_not_copied(cluster, s
         proxy.before_lost_response = lambda: put_source("cleared")
         response = proxy.cluster.create_client().copy_object(**copy)
     assert response["ResponseMetadata"]["RetryAttempts"] == 1
-    assert response.get("CopySourceVersionId") in [None, copied_id]
+    assert response["CopySourceVersionId"] == copied_id
+
+    copied_id = put_source("final")["VersionId"]
+    with run_proxy(cluster, None) as proxy:
+        proxy.before_lost_response = lambda: s3.delete_object(Bucket=bucket, Key="source")
+        response = proxy.cluster.create_client().copy_object(**copy)
+    assert response["CopySourceVersionId"] == copied_id
 
 
 def test_download_by_parts_mixes_no_versions_that_share_a_second(s3, bucket):

@@ -83,6 +83,15 @@ impl Gateway {
         convert_answer(answer)
     }
 
+    /// Returns the version that an acknowledged attempt of `invocation` has copied to `key`, if that is known.
+    pub async fn find_copy_source(
+        &self,
+        key: &ObjectKey,
+        invocation: Invocation,
+    ) -> Result<Option<VersionId>, StoreError> {
+        Ok(self.locate_key(key).await?.1.find_copy_source(invocation))
+    }
+
     /// Records `refusal` as the answer to `invocation`, so that no other attempt publishes later.
     /// Returns the object if one has done so already.
     pub async fn refuse_publication(

@@ -13,6 +13,7 @@ use barrow_protocol::records::{
     PartListDigest, PublishedObject, UploadKind, WriteConditions,
 };
 use barrow_set_client::{Body, Crc64, Retry, SetClient, VerifiedDigests, report_memory_error};
+use barrow_types::version::Feature;
 use barrow_types::{
     Checksum, ChecksumType, ETag, Manifest, Md5Digest, ObjectData, ObjectInfo, RegisterId,
     Timestamp, UploadId,
@@ -118,7 +119,8 @@ impl BodyWrite for Put {
 }
 
 impl Put {
-    fn new(gateway: &Arc<Gateway>, request: PutRequest) -> Self {
+    fn new(gateway: &Arc<Gateway>, mut request: PutRequest) -> Self {
+        request.source_id.take_if(|_| !gateway.cluster.versions.has_feature(Feature::COPY_SOURCES));
         let nonce = gateway.environment.generate_u64();
         gateway.running_puts.0.lock().insert(nonce);
         // The time and the size are set once the request has a permit.

@@ -32,6 +32,8 @@ pub struct PutRequest {
     pub is_copy: bool,
     /// Present if the body is a copy of a version of `key` itself.
     pub source: Option<SourceVersion>,
+    /// The version that a copy reads, unless its source has no versions. The key's record keeps it for a retry.
+    pub source_id: Option<VersionId>,
     /// Is set if the answer may be that of another attempt, which can have copied another source.
     pub is_repeat: Arc<AtomicBool>,
 }
@@ -61,6 +63,7 @@ impl PutRequest {
             client_left: CancellationToken::new(),
             is_copy: false,
             source: None,
+            source_id: None,
             is_repeat: Arc::default(),
         }
     }

@@ -39,6 +39,8 @@ impl Feature {
     /// A move may have the cause [`Abandonment`](crate::MoveCause::Abandonment), and the shards on
     /// former disks count for the parts of open uploads.
     pub const ABANDONED_DISKS: Self = Self { first_version: 6 };
+    /// A key's record has the source versions of its last copies.
+    pub const COPY_SOURCES: Self = Self { first_version: 6 };
     /// The call `AttemptDelivery`.
     pub const DELEGATED_DELIVERY: Self = Self { first_version: 6 };
     /// The blank target of a move may copy the registers of its source.

@@ -35,10 +35,6 @@ with Cluster(sys.argv[1], BASE_PORT, node_count=3, disks_per_node=4) as cluster:
         relay.reset_connections()
         relay.resume_traffic()
     response = join()
-    if "CopySourceVersionId" not in response:
-        # A retry may name no version. A first attempt must name one.
-        is_retry = response["ResponseMetadata"]["RetryAttempts"] > 0
-        finish_case("wrong_source_versions", int(not is_retry), is_retry)
     named_metadata = client.head_object(
         Bucket=BUCKET, Key="incoming", VersionId=response["CopySourceVersionId"]
     )["Metadata"]

@@ -108,6 +108,9 @@ impl PutRequest {
                 conditions,
                 policy,
             )?;
+            if let Some(invocation) = self.invocation {
+                record.record_copy_source(invocation, self.source_id);
+            }
             if let Some(first) = first_identical {
                 record.record_identical_uploads(first, id);
             }

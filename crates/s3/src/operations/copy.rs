@@ -80,9 +80,10 @@ pub async fn copy_part(request: Request) -> Result<Response> {
 async fn run_object_copy(request: Request, signals: &CopySignals) -> Result<Document> {
     let invocation = compute_invocation(&request, None);
     let (object, source_version) = match (repeat_copy(&request, signals).await, invocation) {
-        (Err(error), Some(invocation)) if error.get_status().is_client_error() => {
-            (settle_refusal(&request, invocation, error).await?, None)
-        }
+        (Err(error), Some(invocation)) if error.get_status().is_client_error() => (
+            settle_refusal(&request, invocation, error).await?,
+            find_copied_version(&request).await?,
+        ),
         (result, _) => result?,
     };
     let mut xml = XmlWriter::new("CopyObjectResult");
@@ -111,6 +112,12 @@ async fn settle_refusal(
         _ => return gateway.find_published_object(key, invocation).await?.ok_or(error),
     };
     gateway.refuse_publication(key, invocation, refusal).await?.ok_or(error)
+}
+
+/// Returns the source version of the attempt whose answer `request` repeats.
+async fn find_copied_version(request: &Request) -> Result<Option<VersionId>> {
+    let Some(invocation) = compute_invocation(request, None) else { return Ok(None) };
+    Ok(request.get_gateway().find_copy_source(&request.target, invocation).await?)
 }
 
 /// Returns the copy, and the version id of its source.
@@ -169,11 +176,13 @@ async fn copy_source(
     let algorithm =
         algorithm.or(source.info.checksum.as_ref().map(|(_, checksum)| checksum.algorithm));
     let mut body = create_copy_body(request, &source, 0..source.info.size, algorithm, signals)?;
-    match store_object(request, attributes, &guard, own_version, &mut body).await {
+    match store_object(request, attributes, &guard, (own_version, source.version), &mut body).await
+    {
         // An earlier attempt may have found another current version.
-        Ok((object, is_repeat)) => {
-            Ok(Some((object, source.version.filter(|_| !is_repeat || source_id.is_some()))))
+        Ok((object, true)) if source_id.is_none() => {
+            Ok(Some((object, find_copied_version(request).await?)))
         }
+        Ok((object, _)) => Ok(Some((object, source.version))),
         Err(WriteError::Failed(StoreError::Contended)) if own_version.is_some() => Ok(None),
         Err(error) => Err(guard.explain_error(body.explain_error(error))),
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use barrow_config::Right;
 use barrow_gateway::{PutRequest, SourceVersion, WriteError};
 use barrow_protocol::records::{ETagPattern, PublishedObject, WriteConditions};
-use barrow_types::{ObjectAttributes, ObjectKey};
+use barrow_types::{ObjectAttributes, ObjectKey, VersionId};
 use http::header::ETAG;
 
 use super::object_lock::parse_lock_headers;
@@ -67,7 +67,7 @@ pub async fn put_object(request: &Request, payload: Payload) -> Result<Response>
     let guard = WriteGuard::from_request(request)?;
     let mut body = payload.prepare_upload(request)?;
     request.check_quota(compute_invocation(request, None)).await?;
-    let result = store_object(request, attributes, &guard, None, &mut body).await;
+    let result = store_object(request, attributes, &guard, (None, None), &mut body).await;
     let (object, _) = result.map_err(|error| guard.explain_error(body.explain_error(error)))?;
 
     let mut response = Response::default();
@@ -82,7 +82,7 @@ pub async fn store_object(
     request: &Request,
     attributes: ObjectAttributes,
     guard: &WriteGuard,
-    source: Option<SourceVersion>,
+    (source, source_id): (Option<SourceVersion>, Option<VersionId>),
     body: &mut UploadSource<'_>,
 ) -> Result<(PublishedObject, bool), WriteError> {
     let is_repeat = Arc::<AtomicBool>::default();
@@ -100,6 +100,7 @@ pub async fn store_object(
         client_left: request.client_left.clone(),
         is_copy: request.head.headers.contains_key("x-amz-copy-source"),
         source,
+        source_id,
         is_repeat: is_repeat.clone(),
     };
     let object =

@@ -7,7 +7,23 @@ use barrow_types::{VersionId, mark_rare_branch};
 use super::{Deletion, KeyError, KeyRecord};
 use crate::records::invocations::{Answer, Effect, Invocation, LogMatch};
 
+/// Every read transfers the record. The answer to an older copy names no source version.
+const MAX_COPY_SOURCE_COUNT: usize = 16;
+
 impl KeyRecord {
+    /// Records that the copy which `invocation` has just published is one of the version `source`.
+    pub fn record_copy_source(&mut self, invocation: Invocation, source: Option<VersionId>) {
+        let sources = &mut self.optional.copy_sources;
+        sources.retain(|(id, _)| *id != invocation.id);
+        sources.extend(source.map(|source| (invocation.id, source.to_string())));
+        sources.drain(..sources.len().saturating_sub(MAX_COPY_SOURCE_COUNT));
+    }
+
+    pub fn find_copy_source(&self, invocation: Invocation) -> Option<VersionId> {
+        let mut sources = self.optional.copy_sources.iter();
+        sources.find(|(id, _)| *id == invocation.id)?.1.parse().ok()
+    }
+
     /// Returns the answer that `invocation` got, if the log retains it.
     ///
     /// An ambiguous request gets that answer only while the key is unchanged. Afterwards, neither

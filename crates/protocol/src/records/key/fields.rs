@@ -11,6 +11,7 @@ use super::KeyRecord;
 use crate::records::delivery::{
     CopyQueue, CopyStates, Destination, EventQueue, ExistingScan, Stamps,
 };
+use crate::records::invocations::InvocationId;
 use crate::records::version::StoredStamps;
 
 barrow_types::optional_fields! {
@@ -35,6 +36,8 @@ barrow_types::optional_fields! {
         18 => update_stamps: BTreeMap<UploadId, StoredStamps>,
         /// The highest order of the deleted versions that another site may have.
         19 => pub(super) deleted_order: u64,
+        /// The id of the version that each of the last copies has read, oldest first.
+        20 => pub(super) copy_sources: Vec<(InvocationId, String)>,
         /// Of the current object and those in the updates. It is empty in memory too.
         70 => additional_crc64s: BTreeMap<UploadId, u64>,
     }
