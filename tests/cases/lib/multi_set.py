@@ -152,10 +152,7 @@ class MultiSetCluster(Cluster):
                 "admin", "reset-set", str(set_id), "--accept-data-loss", *arguments
             )
         ).returncode != 0:
-            # Release 0.5.0 started such a set without its keys unasked.
-            if not arguments and "its keys need 4" in result.stderr:
-                arguments.append("--omit-keys")
-            elif time.monotonic() > deadline:
+            if time.monotonic() > deadline:
                 print("reset-set is refused:", (result.stdout + result.stderr)[-400:])
                 return False
             time.sleep(0.5)

@@ -120,11 +120,6 @@ class RecoveryCluster(Cluster):
         """Repeats the command while the replaced disks are still opening."""
         for _ in range(10):
             result = self.run_admin("reset-set", *arguments, "--accept-data-loss")
-            # Release 0.5.0 started a set with fewer than 4 old databases without its keys unasked.
-            if "its keys need 4" in result.stderr and not any(
-                str(it).startswith("--") for it in arguments
-            ):
-                return self.reset_sets(*arguments, "--omit-keys")
             if result.returncode == 0 or "repeat" not in result.stderr:
                 return result
             time.sleep(2)

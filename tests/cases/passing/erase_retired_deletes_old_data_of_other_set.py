@@ -28,7 +28,7 @@ with RecoveryCluster(
     cluster.wait_until_healthy()
     members = cluster.list_members(1)
     repaired_disks = cluster.lose_disks(*members[:9])[:5]
-    assert cluster.reset_sets(1).returncode == 0
+    assert cluster.reset_sets(1, "--omit-keys").returncode == 0
     cluster.wait_until_healthy()
     absent_count = OBJECT_COUNT - client.list_objects_v2(Bucket=BUCKET)["KeyCount"]
     assert absent_count > 0

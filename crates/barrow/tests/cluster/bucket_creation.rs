@@ -25,7 +25,7 @@ async fn plain_bucket_is_created_on_every_set_or_not_at_all() -> Result<()> {
     site.wipe_lost_set().await?;
     let client = cluster.create_node_client(site.list_nodes(SetId(0))[0]);
     wait_for_answer(async || client.create_bucket(bucket).await).await??;
-    site.reset_lost_set().await?;
+    site.reset_without_keys().await?;
     wait_for_answer(async || client.list_objects(bucket, "").await).await??;
     Ok(())
 }

@@ -29,21 +29,7 @@ pub async fn try_reset(cluster: &Cluster, sets: &str, mounted: &[Disk]) -> Resul
     Ok((output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat())?))
 }
 
-/// Like [`try_reset`], but adds `--omit-keys` if a set has too few old disks for its keys.
-pub async fn try_forced_reset(
-    cluster: &Cluster,
-    sets: &str,
-    mounted: &[Disk],
-) -> Result<(i32, String)> {
-    match try_reset(cluster, sets, mounted).await? {
-        (2, text) if text.contains("its keys need 4") => {
-            try_reset(cluster, &format!("{sets} --omit-keys"), mounted).await
-        }
-        output => Ok(output),
-    }
-}
-
-/// Resets the lost set 0, and waits until all its disks serve.
+/// Resets the lost set 0, which must keep its keys, and waits until all its disks serve.
 pub async fn reset_set(cluster: &Cluster) -> Result<()> {
     reset_set_from(cluster, &[]).await
 }
@@ -51,7 +37,7 @@ pub async fn reset_set(cluster: &Cluster) -> Result<()> {
 /// Like [`reset_set`], with further old disks.
 pub async fn reset_set_from(cluster: &Cluster, mounted: &[Disk]) -> Result<()> {
     wait_until("the set is reset", || async {
-        let (status, text) = try_forced_reset(cluster, "0", mounted).await?;
+        let (status, text) = try_reset(cluster, "0", mounted).await?;
         anyhow::ensure!(status == 0, "{text}");
         Ok(true)
     })

@@ -9,7 +9,7 @@ use barrow_testkit::{Cluster, ClusterBuilder, Disk, wait_until};
 use barrow_types::{ObjectKey, RegisterId, SetId};
 use futures::future::join_all;
 
-use crate::lost_objects::try_forced_reset;
+use crate::lost_objects::try_reset;
 use crate::salvage::replace_disks;
 use crate::{KIB, configure_cluster};
 
@@ -66,10 +66,21 @@ impl Site {
         Ok(old_disks)
     }
 
+    /// Resets [`LOST_SET`], which must keep its keys.
     pub async fn reset_lost_set(&self) -> Result<()> {
-        wait_until("the set is reset", || async {
-            let (status, text) = try_forced_reset(&self.cluster, "1", &[]).await?;
-            anyhow::ensure!(status == 0, "{text}");
+        self.wait_for_reset("1", (0, "")).await
+    }
+
+    /// Resets [`LOST_SET`], which must have too few old disks for its keys.
+    pub async fn reset_without_keys(&self) -> Result<()> {
+        self.wait_for_reset("1", (2, "its keys need 4")).await?;
+        self.wait_for_reset("1 --omit-keys", (0, "")).await
+    }
+
+    async fn wait_for_reset(&self, sets: &str, expected: (i32, &str)) -> Result<()> {
+        wait_until("the reset has the expected result", || async {
+            let (status, text) = try_reset(&self.cluster, sets, &[]).await?;
+            anyhow::ensure!(status == expected.0 && text.contains(expected.1), "{text}");
             Ok(true)
         })
         .await
@@ -138,7 +149,7 @@ async fn bucket_survives_the_reset_of_its_home_and_can_be_deleted() -> Result<()
     let client = cluster.create_node_client(site.list_nodes(SetId(0))[0]);
     client.put_object(bucket, &key, "content").await?;
     site.wipe_lost_set().await?;
-    site.reset_lost_set().await?;
+    site.reset_without_keys().await?;
 
     let buckets = client.send(&Request::new(Method::GET, "/")).await?.get_text();
     assert!(buckets.contains(bucket.as_str()), "{buckets}");
@@ -166,7 +177,7 @@ async fn create_bucket_during_the_reset_of_its_home_keeps_the_settings() -> Resu
         }
     });
     let reset = async {
-        let result = site.reset_lost_set().await;
+        let result = site.reset_without_keys().await;
         is_reset.set(true);
         result
     };
@@ -195,7 +206,7 @@ async fn bucket_created_after_a_reset_does_not_inherit_the_versioning_of_a_delet
     client.delete_version(bucket, key, &version_id).await?;
     client.delete_bucket(bucket).await?;
     site.wipe_lost_set().await?;
-    site.reset_lost_set().await?;
+    site.reset_without_keys().await?;
     cluster.wait_until_healthy().await?;
 
     // The first gateway may still remember the value that it has committed.
@@ -223,7 +234,7 @@ async fn acknowledged_bucket_with_object_lock_outlives_its_home() -> Result<()> 
     cluster.wait_until_healthy().await?;
     client.send(&creation).await?;
     site.wipe_lost_set().await?;
-    site.reset_lost_set().await?;
+    site.reset_without_keys().await?;
     let refusal = client.set_versioning(bucket, "Suspended").await.unwrap_err();
     assert_eq!(refusal.get_code(), "InvalidBucketState");
     Ok(())

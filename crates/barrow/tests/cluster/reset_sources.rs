@@ -210,7 +210,7 @@ async fn disks_of_an_earlier_generation_undo_no_deletion_that_was_lost_with_a_la
         Ok(text.contains("set 1 has 0 old disks with the complete records of its last generation"))
     })
     .await?;
-    site.reset_lost_set().await?;
+    site.reset_without_keys().await?;
     check_salvage(cluster, first_disks, "--yes", (0, "Versions absent: 1.")).await?;
     assert_absent(client, bucket, key).await;
     Ok(())

@@ -115,7 +115,7 @@ async fn reset_lost_sets(
     keys: &TrackedKeys<'_>,
     losses: &[Loss<'_>],
 ) -> Result<()> {
-    let (world, outcome) = (workload.world, &ResetOutcome::new(Instant::now()));
+    let (world, start) = (workload.world, Instant::now());
     let sets = &Vec::from_iter(losses.iter().map(|loss| loss.set.id));
     let mut small_losses =
         Vec::from_iter(losses.iter().filter(|loss| loss.survivors.len() < MIN_DATABASE_COUNT));
@@ -132,6 +132,7 @@ async fn reset_lost_sets(
             empty_sets.push(loss.set.id);
         }
     }
+    let outcome = &ResetOutcome::new(start, empty_sets);
     let revoked_keys = &workload.revoked_keys.borrow().clone();
     run_under_faults(world, || reset_sets(world, sets, &mounted, revoked_keys, outcome)).await?;
     // This finds a late call that has retired a successor.
@@ -139,7 +140,7 @@ async fn reset_lost_sets(
     for Loss { set, .. } in losses {
         check_retired_address(world, set, world.random.generate_in(..SET_SIZE)).await?;
     }
-    keys.expect_omissions(&empty_sets, &outcome.check_omitted_keys(world)?).await
+    keys.expect_omissions(&outcome.empty_sets, &outcome.check_omitted_keys(world)?).await
 }
 
 /// Empties 5 or more members of some sets.

@@ -39,14 +39,21 @@ where
 /// What the commands for one loss have observed.
 pub struct ResetOutcome {
     start: Instant,
+    /// The sets that have too few old drives for their keys.
+    pub empty_sets: Vec<SetId>,
     generations: RefCell<BTreeMap<SetId, SetGeneration>>,
     /// The `first_omitted_keys` of all reports. A crash that may have lost a report adds the empty key.
     first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
 }
 
 impl ResetOutcome {
-    pub fn new(start: Instant) -> Self {
-        Self { start, generations: RefCell::default(), first_omitted_keys: Arc::default() }
+    pub fn new(start: Instant, empty_sets: Vec<SetId>) -> Self {
+        Self {
+            start,
+            empty_sets,
+            generations: RefCell::default(),
+            first_omitted_keys: Arc::default(),
+        }
     }
 
     fn has_had_full_drive(&self, world: &World, set: SetId) -> bool {
@@ -114,8 +121,16 @@ pub async fn reset_sets(
                 if mounted.is_empty() { [set].into() } else { sets.iter().copied().collect() };
             let paths = mount_drives(world, mounted);
             let request = ResetRequest { sets: ids, paths, ..ResetRequest::default() };
-            let reset =
-                |node| run_reset(node, set, request, sets.to_vec(), first_omitted_keys.clone());
+            let reset = |node| {
+                run_reset(
+                    node,
+                    set,
+                    request,
+                    sets.to_vec(),
+                    outcome.empty_sets.clone(),
+                    first_omitted_keys.clone(),
+                )
+            };
             let result = call_node(world, choose_newest_node(world), reset).await;
             if result.as_ref().is_err_and(|error| !error.is::<RetirementError>()) {
                 let full_sets = sets.iter().filter(|&&set| outcome.has_had_full_drive(world, set));
@@ -143,12 +158,14 @@ pub async fn reset_sets(
 }
 
 /// Returns the generation and the revoked keys of the successor `id`, if that is active. If `request`
-/// is refused because keys would be absent, it accepts that for all `lost_sets`.
+/// is refused for lack of space, or for the old drives of one of `empty_sets`, it accepts an omission of
+/// keys for all `lost_sets`.
 async fn run_reset(
     node: Arc<Administration>,
     id: SetId,
     request: ResetRequest,
     lost_sets: Vec<SetId>,
+    empty_sets: Vec<SetId>,
     first_omitted_keys: Arc<Mutex<Vec<(SetId, String)>>>,
 ) -> Result<Option<(SetGeneration, RevocationRecord)>, RetirementError> {
     let result = match node.reset_sets(&request).await {
@@ -158,6 +175,11 @@ async fn run_reset(
                 || !report.first_omitted_keys.is_empty();
             assert!(!has_omission, "a reset without omits_keys has omitted keys: {report:?}");
             Ok(report)
+        }
+        Err(error @ RetirementError::TooFewDatabases { set, .. })
+            if !empty_sets.contains(&SetId(set)) =>
+        {
+            Err(error)
         }
         Err(
             RetirementError::TooFewDatabases { .. }
