@@ -41,7 +41,7 @@ pub struct ExpandArguments {
     #[command(flatten)]
     nodes: NodeArguments,
     /// Add all disks as spares, which forms no set and so works with any number of nodes. Hosts that
-    /// are in the cluster get the disks in addition to theirs
+    /// are in the cluster get the disks in addition to theirs, and `create-sets` keeps those as spares
     #[arg(long)]
     as_spares: bool,
     /// Add the nodes even if the loss of one node or rack then costs a set more disks than now
@@ -57,9 +57,13 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
     let layout = AdminClient::new(&config)?.call_cluster(&GetLayout).await?;
     check_extension(&config, &layout.map)?;
     let is_local = config.path.with_file_name(ClusterDescription::FILE_NAME).exists();
-    let build_nodes =
-        if is_local { NodeArguments::build_local_nodes } else { NodeArguments::build_nodes };
-    let mut nodes = build_nodes(&arguments.nodes, &config.nodes)?;
+    let build_nodes = |existing_nodes: &[NodeConfig]| match is_local {
+        true => arguments.nodes.build_local_nodes(existing_nodes),
+        false => arguments.nodes.build_nodes(existing_nodes),
+    };
+    let mut nodes = build_nodes(&config.nodes)?;
+    // The disks of --as-spares on added nodes are meant for new sets.
+    let kept_spare_count = nodes.iter().map(|node| node.spares.len()).sum();
     if arguments.as_spares {
         for node in &mut nodes {
             node.spares =
@@ -70,10 +74,21 @@ pub async fn run_expansion(arguments: ExpandArguments) -> Result<()> {
         }
     }
 
-    if !is_last_expansion(&config, &nodes) {
+    if is_last_expansion(&config, &nodes) {
+        // The numbers of racks continue after those of the earlier nodes.
+        let (earlier, added) = config.nodes.split_at(config.nodes.len() - nodes.len());
+        check_repetition(&config, added, &build_nodes(earlier)?)?;
+    } else {
+        check_racks(&config, &nodes, arguments.as_spares)?;
         check_settled(&config, &layout)?;
         nodes.iter_mut().for_each(|node| node.expansion = layout.map.get_next_expansion());
-        config = extend_config(&config, &nodes, is_local, arguments.accept_lower_tolerance)?;
+        config = extend_config(
+            &config,
+            &nodes,
+            kept_spare_count,
+            is_local,
+            arguments.accept_lower_tolerance,
+        )?;
         println!("Added {} nodes to {}.", nodes.len(), config.path.display());
         println!("{}", describe_layout(&config.map));
         if !is_local {
@@ -114,6 +129,7 @@ fn extend_existing_nodes(config: &Config, nodes: &[NodeConfig]) -> Result<bool> 
         );
     }
     if added_count > 0 {
+        raise_kept_spares(&mut document, added_count)?;
         let text = document.to_string();
         check_near_misses(&Config::parse_text(&text, &config.path)?, config.nodes.len())?;
         write_file(&config.path, &text, FileMode::Public)?;
@@ -129,6 +145,40 @@ fn is_last_expansion(config: &Config, nodes: &[NodeConfig]) -> bool {
     let added = config.get_expansion(number).list_layouts().into_iter();
     let requested = nodes.iter().map(|node| (node.name.clone(), node.disks.len()));
     number > 0 && added.map(|layout| (layout.name, layout.disk_count)).eq(requested)
+}
+
+/// Fails if a node of `requested_nodes` has another rack than its entry in `added_nodes`. The rack cannot
+/// be changed once the node has joined.
+fn check_repetition(
+    config: &Config,
+    added_nodes: &[NodeConfig],
+    requested_nodes: &[NodeConfig],
+) -> Result<()> {
+    for (stored, requested) in added_nodes.iter().zip(requested_nodes) {
+        let describe_rack = |node: &NodeConfig| node.rack.clone().unwrap_or("none".to_owned());
+        ensure!(
+            requested.rack.is_none() || requested.rack == stored.rack,
+            "{} has the rack {} in {}, and this command gives it {}. Unless the node has started, \
+             correct its `rack` in that file, and copy the file to the nodes again",
+            stored.name,
+            describe_rack(stored),
+            config.path.display(),
+            describe_rack(requested)
+        );
+    }
+    Ok(())
+}
+
+/// Fails if nodes of spares have no rack, although the cluster has racks. They would count as a rack of
+/// their own, and no set of theirs lets [`check_tolerance`] see that.
+fn check_racks(config: &Config, nodes: &[NodeConfig], has_only_spares: bool) -> Result<()> {
+    let has_racks = config.list_present_entries().any(|node| node.rack.is_some());
+    ensure!(
+        !has_only_spares || !has_racks || nodes.iter().all(|node| node.rack.is_some()),
+        "the cluster has racks, so name the rack of the added nodes with --rack; the loss of that \
+         rack could otherwise stop writes"
+    );
+    Ok(())
 }
 
 fn has_joined(config: &Config, layout: &Layout) -> bool {
@@ -161,15 +211,14 @@ fn check_settled(config: &Config, layout: &Layout) -> Result<()> {
 fn extend_config(
     config: &Config,
     nodes: &[NodeConfig],
+    kept_spare_count: usize,
     is_local: bool,
     accepts_lower_tolerance: bool,
 ) -> Result<Config> {
     let mut document: DocumentMut = read_file(&config.path)?.parse()?;
     append_nodes(&mut document, nodes);
     append_set_expansions(&mut document, config.map.get_next_expansion()..nodes[0].expansion);
-    // Spares that come with sets are meant to stay spares.
-    let nodes_with_sets = nodes.iter().filter(|node| !node.disks.is_empty());
-    raise_kept_spares(&mut document, nodes_with_sets.map(|node| node.spares.len()).sum())?;
+    raise_kept_spares(&mut document, kept_spare_count)?;
     let text = document.to_string();
     let extended = Config::parse_text(&text, &config.path)?;
     check_near_misses(&extended, config.nodes.len())?;
@@ -202,5 +251,64 @@ async fn wait_for_join(config: &Config, first_node: NodeId, timeout: Duration) -
             bail!("the nodes have not joined after {timeout:?}: {reason}");
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::path::Path;
+
+    use clap::Parser;
+
+    use super::*;
+    use crate::cluster::document::create_document;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        nodes: NodeArguments,
+    }
+
+    fn build_nodes(options: &str, existing_nodes: &[NodeConfig]) -> Vec<NodeConfig> {
+        let command = Command::parse_from(["expand"].into_iter().chain(options.split(' ')));
+        command.nodes.build_nodes(existing_nodes).unwrap()
+    }
+
+    fn create_config(options: &str) -> Config {
+        let nodes = build_nodes(&format!("--hosts store{{1..12}} --disks /mnt/a{options}"), &[]);
+        let document = create_document(&nodes, Ipv4Addr::LOCALHOST.into(), false);
+        Config::parse_text(&document.to_string(), Path::new("/site/cluster.toml")).unwrap()
+    }
+
+    #[test]
+    fn nodes_of_spares_need_a_rack_if_the_cluster_has_racks() {
+        for (cluster_options, options, is_accepted) in [
+            ("", "", true),
+            (" --hosts-per-rack 3", "", false),
+            (" --hosts-per-rack 3", " --rack rack1", true),
+        ] {
+            let config = create_config(cluster_options);
+            let nodes =
+                build_nodes(&format!("--hosts store13 --disks /mnt/a{options}"), &config.nodes);
+            assert_eq!(check_racks(&config, &nodes, true).is_ok(), is_accepted, "{options}");
+        }
+    }
+
+    #[test]
+    fn repetition_with_another_rack_is_refused() {
+        let config = create_config(" --hosts-per-rack 3");
+        let build = |options| {
+            build_nodes(&format!("--hosts store13 --disks /mnt/a{options}"), &config.nodes)
+        };
+        for (options, is_accepted) in [
+            (" --rack rack5", true),
+            (" --hosts-per-rack 1", true),
+            ("", true),
+            (" --rack rack1", false),
+        ] {
+            let result = check_repetition(&config, &build(" --rack rack5"), &build(options));
+            assert_eq!(result.is_ok(), is_accepted, "{options}");
+        }
     }
 }
