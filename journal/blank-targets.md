@@ -46,6 +46,5 @@ disk. The state `vacated` follows both. The node also discards any read-only ope
 
 A target that has served and was emptied later looks like a new one. Using its old source would be safe, since it is one
 of the 4 losses itself. But a set with 5 emptied disks would then recover or not, depending on a forgotten disk. So a
-target uses its source only if no peer knows a start of its epoch that it has forgotten, or if it still has the marker of
-a drain's copy. A blank database does not outlast a restart. So if the target of a takeover restarts during its
-catch-up, and 4 other disks are lost before it ends, the set still needs a reset.
+target uses its source only if no peer knows a start of its epoch that it has forgotten, or if it still has its spare marker.
+A blank database does not outlast a restart, so the target of a takeover [writes one too](bugs/restarted_takeover_target_needs_reset.md).

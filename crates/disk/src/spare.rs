@@ -21,7 +21,8 @@ const KEPT_DIRECTORIES: [&str; 4] =
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpareMarker {
-    /// The files are copies of this member's shards, from a disk that still has them.
+    /// The files are copies of this member's shards, from a disk that still has them. The target of a
+    /// takeover has this marker too, until it first serves.
     Copy {
         set: SetId,
         member: MemberIndex,
@@ -176,7 +177,13 @@ impl DiskIo {
 }
 
 impl Disk {
-    /// Returns whether the disk was the target of a drain's copy, and has not served since.
+    /// The first label removes the marker.
+    pub async fn write_spare_marker(&self, marker: SpareMarker) -> DiskResult<()> {
+        self.run_job(IoClass::Metadata, move |_, file_system| write_marker(file_system, marker))
+            .await
+    }
+
+    /// Returns whether the disk was the target of a move, and has not served since.
     pub async fn has_spare_marker(&self) -> DiskResult<bool> {
         self.run_job(IoClass::Metadata, |_, file_system| Ok(!list_markers(file_system)?.is_empty()))
             .await

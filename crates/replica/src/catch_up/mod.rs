@@ -91,6 +91,7 @@ impl Replica {
         for (_, summary) in self.call_peers(peers, query).await? {
             starts.merge(&summary.starts);
         }
+        self.mark_new_target(&starts).await?;
         self.prepare_for_starts(&starts).await?;
         let result = self.store_peer_state(peers, source.as_ref(), starts.clone()).await;
         if let Err(CatchUpError::LocalDisk(error)) = &result
@@ -289,4 +290,13 @@ pub enum CatchUpError {
          reset; mount that one or an empty one here, and this one at another path to salvage it"
     )]
     Replaced,
+}
+
+impl CatchUpError {
+    pub(crate) fn is_lack_of_space(&self) -> bool {
+        matches!(
+            self,
+            Self::LocalDisk(DiskError::Full) | Self::Source(CopyError::Target(DiskError::Full))
+        )
+    }
 }

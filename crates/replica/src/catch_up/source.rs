@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use barrow_consensus::StartVector;
-use barrow_disk::DiskResult;
+use barrow_disk::{DiskResult, SpareMarker};
 use barrow_protocol::messages::{ExchangeStarts, ListOldFiles, OldDisk, ReadVacatedRegisters};
 use barrow_protocol::records::is_needed_for_deletion;
 use barrow_protocol::versions::{needs_markers, select_refusals};
@@ -69,12 +69,26 @@ impl Replica {
         Ok((peers, None))
     }
 
+    /// Marks a target that has never started, before its peers store its first start. A blank database does
+    /// not outlast a restart, after which that start would pass for one of a disk that has served.
+    pub(super) async fn mark_new_target(&self, starts: &StartVector) -> DiskResult<()> {
+        if starts.get_member_epoch(self.member) >= self.epoch
+            || !self.disk.is_blank()
+            || !self.set.has_feature(Feature::SOURCE_AS_PEER)
+            || self.disk.has_spare_marker().await?
+        {
+            return Ok(());
+        }
+        let (set, member, generation) = (self.set.id, self.member, Some(self.set.generation));
+        self.disk.write_spare_marker(SpareMarker::Copy { set, member, generation }).await
+    }
+
     async fn has_peers(&self, peers: Peers) -> bool {
         self.call_peers(peers, ExchangeStarts(StartVector::default())).await.is_ok()
     }
 
     /// Returns whether the member may have voted since its move, and has lost those votes. `starts` are
-    /// those of the peers. The copy of a drain keeps its marker until the disk first serves.
+    /// those of the peers. A target keeps its spare marker until it first serves.
     async fn may_have_served(&self, starts: &StartVector) -> DiskResult<bool> {
         let own_starts = self.disk.get_registers().merge_starts(StartVector::default()).await?;
         Ok(starts.get_member_epoch(self.member) >= self.epoch

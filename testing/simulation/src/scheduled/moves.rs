@@ -416,6 +416,32 @@ fn set_recovers_from_four_losses_just_after_the_commit_of_a_drain() -> Result<()
 }
 
 #[test]
+fn set_recovers_from_four_losses_after_the_restart_of_the_blank_target_of_a_takeover() -> Result<()>
+{
+    run_test(2, ONE_SET, async |workload| {
+        let (world, set) = (workload.world, &workload.world.sets[0]);
+        world.enable_spares(SPARE_DELAY);
+        ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload has failed");
+        wait_until_healthy(workload).await?;
+        let rule = drop_calls(world, |_, call| call.method == ListVersions::METHOD);
+        let source = set.drives[3].clone();
+        source.change_faults(|faults| faults.is_dead = true);
+        while world.get_membership().is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        source.change_faults(|faults| faults.is_dead = false);
+        // The peers store the target's start meanwhile.
+        sleep(SPARE_DELAY / 2).await;
+        set.drives[8..].iter().for_each(|it| it.lose_state(Snapshot::new_empty()));
+        world.nodes.iter().for_each(|&node| world.restart_node(node));
+        world.network.rules.remove_rule(rule);
+        wait_until_healthy(workload).await?;
+        check_convergence(workload).await?;
+        workload.check_replies()
+    })
+}
+
+#[test]
 fn salvage_misses_no_records_of_a_target_that_was_blank_at_the_reset() -> Result<()> {
     run_test(2, ONE_SET, async |workload| {
         let (world, rule) = (workload.world, drain_to_blank_target(workload).await?);
