@@ -39,7 +39,26 @@ disk counted as a silent member, an attempt that was never acknowledged could wi
 
 **A listing is trusted for objects, but not for a failed Complete.** Nothing discards a damaged shard on a former disk.
 After a failed rebuild, Complete reads those shards, so that it ends with `InvalidPart` and not with 503 for ever. For
-`at-risk` that would mean reading whole masters, so it says `readable` beside the error of the repair.
+`at-risk` that would mean reading whole masters, so the disk's node [remembers the failed reads](bugs/at_risk_overlooks_damage_on_vacated_disk.md).
+
+## Silent spares
+
+A reset of set 0 erases the drains of a cluster with fewer than 3 sets, so nothing says which spare has a copy. The options were judged by reading:
+
+| Option | Outcome |
+|---|---|
+| The node remembers what its spare had | Rejected. It may be the node that is silent |
+| Every silent spare counts, always | Rejected. Without a reset, the spare erases its copy when it returns, so it restores nothing |
+| Every silent disk without a member counts after a reset | Rejected. Each takeover leaves a dead disk, which could have only its own member's files |
+| A silent spare counts as one more member | Rejected. It saves an operator's command only for objects with under 7 shards, and needs a second kind of count |
+| **After a reset, a silent disk that may have been a target counts for every member** | Chosen |
+
+A former disk can be replaced, and then become a target. The mover records that as the move's cause `Reuse`, which outlasts a reset like an abandonment.
+Without it, a position that was given up once would have hidden every later copy.
+
+An operator must be able to give up a dead spare. That cannot be a cause, because a spare has no move, and it must end when the spare answers again. So it
+is an optional field of the move record, which only commands read. A reset that loses it only keeps more objects. A target of a drain that ended under
+0.5.0 has no `Reuse`, so a silent one at a former position counts only for its earlier member.
 
 ## Simulation
 

@@ -156,7 +156,9 @@ def test_single_node_adds_a_set():
 
 def test_node_is_retired_in_favour_of_a_single_new_one(site):
     site.prepare_nodes([49])
-    assert "Removed" in site.run_section("runbook.md#retire-a-node")
+    # deployment.md puts store7 into rack1, and the test's smaller site into rack4.
+    assert "--rack rack1 " in read_blocks("runbook.md#retire-a-node")[0]
+    assert "Removed" in site.run_section("runbook.md#retire-a-node", {"rack1": "rack4"})
     wait_until(lambda: "CompleteMultipartUpload" in read_log(site, "store49", "barrow"))
     assert site.localize_text("store7") not in site.run_commands("barrow admin status")
     site.run_section("security.md#rotate-the-cluster-secret")

@@ -21,6 +21,7 @@ mod state_file;
 mod tests;
 mod volume;
 
+pub use barrow_disk_types::reserve::get_reserve;
 pub use barrow_disk_types::{
     DiskError, DiskLoad, DiskReport, DiskResult, DiskState, Inventory, STALL_THRESHOLD,
     ServiceRate, Space, StoredShards, WriteEstimate,

@@ -33,6 +33,7 @@ pub use administration::stop_check::StopCheck;
 pub use gauges::export_gauges;
 pub use maintained::MaintainedReplica;
 pub use moves::commands::{DrainSelection, MoveError};
+pub use moves::coverage::list_uncovered_nodes;
 pub use opening::get_disk_status;
 pub use retirement::RetirementError;
 pub use retirement::export::ExportIndexEntry;

@@ -58,6 +58,10 @@ pub fn get_disk_status(slot: &DiskSlot<MaintainedReplica>) -> Option<DiskStatus>
 fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
     let report = replica.disk.get_report();
     let get_value = |rate: ServiceRate| rate.bytes_per_second;
+    let watch_error = replica.disk.describe_watch_error();
+    let is_checking = !replica.repair_queue.has_finished_pass()
+        || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
+        || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none();
     DiskStatus {
         error: replica
             .disk
@@ -65,11 +69,9 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
             .or_else(|| replica.workers.get_current_error(CATCH_UP_WORKER)),
         lagging_registers: replica.get_lagging_register_count(),
         is_behind: replica.confirmation.is_overdue() || replica.lacks_markers(),
-        is_unchecked: !replica.repair_queue.has_finished_pass()
-            || replica.disk.describe_watch_error().is_some()
-            || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
-            || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none(),
-        watch_error: replica.disk.describe_watch_error(),
+        is_unchecked: is_checking || watch_error.is_some(),
+        is_only_unwatched: !is_checking && watch_error.is_some(),
+        watch_error,
         has_unwatched_small_objects: replica.disk.has_unwatched_small_objects(),
         workers: replica.workers.list_statuses(),
         is_slow: report.is_slow,

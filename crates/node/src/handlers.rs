@@ -8,13 +8,13 @@ use barrow_config::ConfigSummary;
 use barrow_disk::{DiskError, DiskResult};
 use barrow_protocol::messages::{
     AwaitGrant, ChangeFaults, ControlScrub, DiskScanRequest, FinishGrant, FormatDisk, GatewayLoad,
-    GetConfigSummary, GetGatewayLoad, IsPutRunning, ListQuotaReports, ListUnreachableSets,
-    PredictHintDelivery, QueueOutcome, ReportAbandonment, ReportQuotaUsage, ScanIndexes,
-    SetFaultErrno, StartRepair,
+    GetConfigSummary, GetGatewayLoad, IsPutRunning, ListHintedMembers, ListQuotaReports,
+    ListUnreachableSets, PredictHintDelivery, QueueOutcome, ReportAbandonment, ReportQuotaUsage,
+    ScanIndexes, SetFaultErrno, StartRepair,
 };
 use barrow_replica::{NodeHandler, RepairListener, scan_names_within};
-use barrow_types::SetId;
 use barrow_types::encoding::encode_value;
+use barrow_types::{MemberSet, SetId};
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -143,6 +143,12 @@ impl NodeHandler<ControlScrub> for Node {
 impl NodeHandler<PredictHintDelivery> for Node {
     async fn handle_call(self: &Arc<Self>, _: PredictHintDelivery) -> Duration {
         self.cluster.predict_hint_delivery().await.unwrap_or_default()
+    }
+}
+
+impl NodeHandler<ListHintedMembers> for Node {
+    async fn handle_call(self: &Arc<Self>, call: ListHintedMembers) -> MemberSet {
+        self.cluster.select_hinted_members(&call)
     }
 }
 

@@ -7,6 +7,7 @@
 mod clocks;
 mod delivery;
 mod expansion;
+mod former_damage;
 #[cfg(test)]
 mod golden;
 mod handlers;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use barrow_protocol::messages::{ExchangeMembership, SurveyNode};
+use barrow_protocol::messages::{ExchangeMembership, RelaySurvey, SurveyNode};
 use barrow_protocol::reports::{JsonReport, NodeStatus};
 use barrow_replica::NodeHandler;
 use barrow_set_client::Cluster;
@@ -59,5 +59,13 @@ impl NodeHandler<SurveyNode> for Node {
         // They are most of the report, and no move depends on them.
         status.disks.iter_mut().for_each(|disk| disk.workers.clear());
         JsonReport::new(&status)
+    }
+}
+
+impl NodeHandler<RelaySurvey> for Node {
+    async fn handle_call(self: &Arc<Self>, call: RelaySurvey) -> Option<JsonReport<NodeStatus>> {
+        // The caller may know of a later expansion.
+        self.cluster.get_largest_map().list_nodes().find(|&node| node == call.node)?;
+        self.cluster.call_node(call.node, &call.survey).await.ok()
     }
 }

@@ -45,7 +45,7 @@ impl Node {
     pub fn new(options: ClusterOptions, volumes: Vec<Volume>, state_volume: Volume) -> Arc<Self> {
         let cluster = Arc::new(Cluster::new(options));
         let gateway = Arc::new(Gateway::new(cluster.clone()));
-        let administration = Administration { cluster: cluster.clone(), gateway: gateway.clone() };
+        let administration = Administration::new(cluster.clone(), gateway.clone());
         let disks = (0..).map(|index| DiskId { node: cluster.node, index }).zip(volumes);
         let slots = disks.map(|(id, volume)| Arc::new(DiskSlot::new(cluster.clone(), id, volume)));
         let slots = slots.collect();

@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
+use crate::former_damage::FormerDamage;
 use crate::handlers::MAX_SCAN_BYTES;
 use crate::node::Node;
 
@@ -56,6 +57,7 @@ struct Opening {
 pub struct OldDisks {
     mounted_volumes: Mutex<BTreeMap<String, Volume>>,
     openings: Mutex<BTreeMap<OldDisk, Opening>>,
+    damage: FormerDamage,
 }
 
 impl OldDisks {
@@ -356,11 +358,13 @@ impl NodeHandler<ListOldShards> for Node {
 
 impl NodeHandler<ListOldFiles> for Node {
     async fn handle_call(self: &Arc<Self>, call: ListOldFiles) -> DiskResult<Inventory> {
-        let inventory = self.open_old_disk(&call.disk).await?.get_inventory(call.upload).await?;
+        let mut inventory =
+            self.open_old_disk(&call.disk).await?.get_inventory(call.upload).await?;
         if inventory == Inventory::default() {
             // A disk that was unmounted since its opening lists nothing either, which proves no loss.
             self.access_old_disk(&call.disk).await?;
         }
+        self.old_disks.damage.add_corrupt_shards(&call.disk, call.upload, &mut inventory);
         Ok(inventory)
     }
 }
@@ -374,6 +378,11 @@ impl NodeHandler<ReadOldManifest> for Node {
 impl NodeHandler<ReadOldShard> for Node {
     async fn handle_call(self: &Arc<Self>, call: ReadOldShard) -> DiskResult<Bytes> {
         let disk = self.open_old_disk(&call.disk).await?;
-        Ok(disk.read_shard(call.upload, &call.part, call.range).await?.into_bytes()?)
+        let result = disk.read_shard(call.upload, &call.part, call.range.clone()).await;
+        let result = result.and_then(|bytes| Ok(bytes.into_bytes()?));
+        if self.find_departure(&call.disk).is_some() {
+            self.old_disks.damage.record_read(&call, &result);
+        }
+        result
     }
 }

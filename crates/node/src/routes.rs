@@ -82,6 +82,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
 
     router.add_node_call::<ExchangeMembership>();
     router.add_node_call::<SurveyNode>();
+    router.add_node_call::<RelaySurvey>();
     router.add_node_call::<ListOldUploads>();
     router.add_node_call::<ListOldShards>();
 
@@ -121,6 +122,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_stream_call::<Replica, WriteHint>();
     router.add_disk_call::<Replica, AwaitHints>();
     router.add_node_call::<PredictHintDelivery>();
+    router.add_node_call::<ListHintedMembers>();
 
     router.add_node_call::<AwaitGrant>();
     router.add_node_call::<FinishGrant>();

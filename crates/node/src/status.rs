@@ -27,6 +27,7 @@ impl Node {
                 .filter_map(|set| set.get_uncounted_seconds())
                 .max_by_key(|seconds| seconds.unsigned_abs()),
             delivery_failures: self.delivery.list_failures(),
+            move_obstacles: self.administration.get_move_obstacles(),
             workers: self.cluster.workers.list_statuses(),
         }
     }

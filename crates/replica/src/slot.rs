@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use barrow_disk::{Disk, DiskError, DiskIo, DiskResult, DiskState, Label, Volume, VolumeContents};
 use barrow_protocol::messages::ResetAttempt;
-use barrow_protocol::reports::SpareStatus;
+use barrow_protocol::reports::{SpareState, SpareStatus};
 use barrow_protocol::usage::classify_entry;
 use barrow_set_client::{Cluster, SetClient, Worker};
 use barrow_types::{DiskId, Incarnation, Role, SetId};
@@ -137,11 +137,17 @@ impl<O: OpenMember> DiskSlot<O> {
 
     /// Returns `None` while the disk has a member.
     pub fn get_spare_status(&self) -> Option<SpareStatus> {
+        let mut status = self.spare_status.lock().clone();
+        // A disk that hangs as a member never closes, so no worker examines it.
+        if status.state == SpareState::Opening && self.get_io().get_load().is_stalled() {
+            let reason = "no operation has finished for seconds".to_owned();
+            (status.state, status.error) = (SpareState::Failed, Some(reason));
+        }
         self.get_role().is_none().then(|| SpareStatus {
             id: self.get_name(),
             path: self.get_directory().map(str::to_owned),
             retired_sets: self.list_retired_sets(),
-            ..self.spare_status.lock().clone()
+            ..status
         })
     }
 
@@ -446,7 +452,13 @@ async fn keep_caught_up(replica: Arc<Replica>) {
 }
 
 async fn catch_up(replica: &Replica) -> Result<(), String> {
-    replica.catch_up_disk().await.map_err(|error| error.to_string())?;
+    if let Err(error) = replica.catch_up_disk().await {
+        if error.is_lack_of_space() {
+            // The next attempt needs the space of that file. An error leaves the disk as full as it is.
+            _ = replica.disk.get_registers().delete_corrupt_database().await;
+        }
+        return Err(error.to_string());
+    }
     replica.disk.set_initial_version(replica.set.get_versions().get_cluster_version());
     let is_replacement = replica.disk.is_blank();
     replica.disk.write_label().await.map_err(|error| error.to_string())?;

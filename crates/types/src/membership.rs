@@ -37,8 +37,11 @@ pub enum MoveCause {
     /// `barrow admin create-sets` needs the disk for a new set, or has given it a member of one.
     NewSet,
     /// An operator has drained the source while it did not answer, and so has given up its files. It
-    /// replaces any other cause of the same move, so it must compare greatest.
+    /// replaces an earlier cause of the same move, so it must compare greater.
     Abandonment,
+    /// The source has since been emptied, and has become the target of a drain. So it lacks its member's
+    /// files, but may have copies of any other's. It replaces every other cause.
+    Reuse,
 }
 
 impl MoveCause {
@@ -139,17 +142,32 @@ impl Membership {
         self.remove_obsolete_moves();
     }
 
-    /// Returns whether an operator has given up the files that `disk` has of its last member.
+    /// Returns whether the files that `disk` had of its last member are given up or erased.
     pub fn is_abandoned(&self, disk: DiskId) -> bool {
-        let is_abandonment = |it: &Move| it.source == disk && it.cause == MoveCause::Abandonment;
+        let is_abandonment = |it: &Move| it.source == disk && it.cause >= MoveCause::Abandonment;
         self.find_disk_move(disk).is_some_and(is_abandonment)
     }
 
     /// Gives up the files of `disk`, if a member has left it. Only the register that decides moves may do
     /// so, and only with [`Feature::ABANDONED_DISKS`](crate::version::Feature::ABANDONED_DISKS).
     pub fn abandon_disk(&mut self, disk: DiskId) {
+        self.raise_cause(disk, MoveCause::Abandonment);
+    }
+
+    /// Records that `disk` is the target of a drain, if a member has left it. The conditions of
+    /// [`Self::abandon_disk`] apply.
+    pub fn record_reuse(&mut self, disk: DiskId) {
+        self.raise_cause(disk, MoveCause::Reuse);
+    }
+
+    /// Returns whether `disk`, which has no member, may have been the target of a drain.
+    pub fn may_have_copy(&self, disk: DiskId) -> bool {
+        self.find_disk_move(disk).is_none_or(|it| it.source != disk || it.cause == MoveCause::Reuse)
+    }
+
+    fn raise_cause(&mut self, disk: DiskId, cause: MoveCause) {
         let departure = self.list_departures().find(|entry| entry.source == disk).copied();
-        self.0.extend(departure.map(|entry| Move { cause: MoveCause::Abandonment, ..entry }));
+        self.0.extend(departure.map(|entry| Move { cause, ..entry }));
         self.remove_obsolete_moves();
     }
 
@@ -220,6 +238,16 @@ mod tests {
         assert!(merged.merge_membership(&abandoned) && merged == abandoned);
         merged.merge_membership(&history[2]);
         assert!(!merged.is_abandoned(create_disk(0)));
+    }
+
+    #[test]
+    fn reuse_outlasts_an_abandonment() {
+        let (mut membership, disk) = (move_along(&[0, 1]).remove(0), create_disk(0));
+        assert!(!membership.may_have_copy(disk) && membership.may_have_copy(create_disk(2)));
+        membership.record_reuse(disk);
+        membership.abandon_disk(disk);
+        assert!(membership.may_have_copy(disk) && membership.is_abandoned(disk));
+        assert_eq!(membership.list_moves().count(), 1);
     }
 
     #[test]

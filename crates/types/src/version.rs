@@ -36,11 +36,15 @@ impl Feature {
     pub const ERASURE_BY_SET: Self = Self { first_version: 6 };
     /// Versions have the stamps of replication, and its rules have epochs.
     pub const REPLICATION_STAMPS: Self = Self { first_version: 6 };
-    /// A move may have the cause [`Abandonment`](crate::MoveCause::Abandonment), and the shards on
-    /// former disks count for the parts of open uploads.
+    /// A move may have the causes `Abandonment` and `Reuse`, the move record lists the disks that are
+    /// given up, and the shards on former disks count for the parts of open uploads.
     pub const ABANDONED_DISKS: Self = Self { first_version: 6 };
     /// A key's record has the source versions of its last copies.
     pub const COPY_SOURCES: Self = Self { first_version: 6 };
+    /// The call `ListHintedMembers`.
+    pub const HINT_SEARCH: Self = Self { first_version: 6 };
+    /// The call `RelaySurvey`.
+    pub const RELAYED_SURVEYS: Self = Self { first_version: 6 };
     /// The call `AttemptDelivery`.
     pub const DELEGATED_DELIVERY: Self = Self { first_version: 6 };
     /// The blank target of a move may copy the registers of its source.

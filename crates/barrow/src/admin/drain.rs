@@ -48,7 +48,10 @@ pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
     let client = AdminClient::new(&config)?;
     client.call_cluster(&ControlDrains { names: names.clone(), is_cancellation: cancel }).await?;
     if cancel {
-        println!("No further member moves off {}.", names.join(", "));
+        println!(
+            "No further member moves off {}, unless a fault lasts for another repair.spare_delay.",
+            names.join(", ")
+        );
     } else if wait {
         wait_for_drains(&client, &names).await?;
         check_for_old_data(&client, &names).await?;
@@ -95,7 +98,7 @@ pub fn is_disk_selected(names: &[String], disk: &str) -> bool {
     names.iter().any(|name| name == disk || Some(name.as_str()) == node)
 }
 
-/// Fails if one of `names` has data from before a reset, which a drain does not copy.
+/// Fails if one of `names` may have data from before a reset, which a drain does not copy.
 async fn check_for_old_data(client: &AdminClient, names: &[String]) -> Result<()> {
     let found = client.call_cluster(&FindSalvageSources { paths: Vec::new() }).await?;
     for SalvageSource { set, locations, .. } in &found.sources {
@@ -107,6 +110,13 @@ async fn check_for_old_data(client: &AdminClient, names: &[String]) -> Result<()
                 set = set.0
             );
         }
+    }
+    if let Some(disk) = found.silent_disks.iter().find(|disk| is_disk_selected(names, disk)) {
+        bail!(
+            "the members have moved, but keep {disk}: it does not answer, and may have data from \
+             before the reset of a set. Bring it back, or repeat the command after `barrow admin \
+             erase-retired`"
+        );
     }
     Ok(())
 }
@@ -152,14 +162,16 @@ pub fn is_replaced(status: &ClusterStatus, departure: &Departure) -> bool {
 
 pub fn describe_drain(drain: &DrainStatus) -> String {
     let DrainStatus { target, copy, .. } = drain;
-    if let Some(error) = &drain.error {
-        return format!("the copy to {target} waits: {error}");
-    }
-    if copy.is_finished {
-        return format!(
-            "{target} has its shards, and takes over once everything has 9 other holders, and \
-             the earlier moves of its set have finished"
-        );
+    match (drain.obstacle, &drain.error) {
+        (Some(obstacle), Some(error)) => {
+            return format!("the move to {target} waits, because {obstacle}: {error}");
+        }
+        (Some(obstacle), None) => return format!("the move to {target} waits, because {obstacle}"),
+        (None, Some(error)) => return format!("the copy to {target} waits: {error}"),
+        (None, None) if copy.is_finished => {
+            return format!("{target} has its shards, and is about to take over");
+        }
+        (None, None) => {}
     }
     let remaining = copy.remaining_seconds.map(|seconds| {
         format!(", {} remaining", humantime::format_duration(Duration::from_secs(seconds)))

@@ -10,6 +10,7 @@ use barrow_admin::GetSecretDigests;
 use barrow_admin::calls::{GetLayout, GetNodeReport};
 use barrow_config::{Config, Severity};
 use barrow_disk::{DiskIo, Volume, VolumeContents};
+use barrow_maintenance::list_uncovered_nodes;
 use barrow_placement::ClusterMap;
 use barrow_types::encoding::Versioned;
 use barrow_types::{DiskId, NodeId};
@@ -76,8 +77,29 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
         stored_count = stored_count.max(compare_with_cluster(&config).await?);
     }
     check_near_misses(&config, stored_count)?;
+    warn_of_uncovered_nodes(&config);
     println!("The configuration is valid.\n{}", describe_layout(&config.map));
     Ok(())
+}
+
+/// The file does not show the moves, so this judges the layout that it gives a new cluster.
+fn warn_of_uncovered_nodes(config: &Config) {
+    let map = &config.map;
+    let disks = config.store.disk_directories.keys().copied();
+    let spares = Vec::from_iter(disks.filter(|&disk| !map.contains_disk(disk)));
+    // The members of a removed node have taken spares, and only status knows which.
+    if spares.is_empty() || config.nodes.iter().any(|node| node.removed) {
+        return;
+    }
+    let sets = Vec::from_iter(map.list_sets().map(|set| *map.get_members(set)));
+    let nodes = list_uncovered_nodes(map, &sets, &spares);
+    if let Some(&first) = nodes.first() {
+        eprintln!(
+            "warning: the spares cannot take all members of {} of the nodes, such as {}; see \"Spares\" in the runbook",
+            nodes.len(),
+            map.get_node(first).name
+        );
+    }
 }
 
 /// Fails for the near misses that must be corrected, and warns of the others. The first

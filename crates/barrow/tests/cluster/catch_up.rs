@@ -97,6 +97,28 @@ async fn disks_with_a_corrupt_database_catch_up_and_keep_their_shards() -> Resul
 }
 
 #[tokio::test]
+async fn corrupt_database_yields_its_space_to_the_catch_up() -> Result<()> {
+    let (cluster, client) = start_cluster().await?;
+    for index in 0..300 {
+        client.put_object(BUCKET, &format!("sidecar{index}"), Content::new(index, 12_000)).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let disk = cluster.list_disks()[0];
+    cluster.kill_node(0).await?;
+    fs::write(disk.path.join("registers.redb"), vec![1; 64 << 20])?;
+    // Without its peers, the disk cannot catch up before it is full.
+    cluster.kill_nodes(1..12).await?;
+    cluster.start_node(0).await?;
+    let corrupt_path = disk.path.join("registers.redb.corrupt");
+    wait_until("the database is set aside", || async { Ok(corrupt_path.exists()) }).await?;
+    cluster.set_fault(&disk.id, "--capacity 64MiB").await?;
+    cluster.start_nodes(1..12).await?;
+    cluster.wait_until_healthy().await?;
+    assert!(!corrupt_path.exists());
+    Ok(())
+}
+
+#[tokio::test]
 async fn five_blank_disks_make_the_set_answer_503_and_never_404() -> Result<()> {
     let (cluster, client) = start_cluster().await?;
     client.put_object(BUCKET, "key", create_content(1, 0)).await?;

@@ -139,6 +139,23 @@ async fn failed_disk_that_returns_never_votes_and_becomes_a_spare_once_it_is_emp
 }
 
 #[tokio::test]
+async fn vacated_disk_that_hangs_is_failed_and_does_not_delay_new_sets() -> Result<()> {
+    let (cluster, _) = start_with_masters(configure_spares()).await?;
+    cluster.set_fault("node5/disk0", "--stall").await?;
+    wait_for_takeover(&cluster, "node5/disk0").await?;
+    wait_for_status(&cluster, "status names the disk", |status| {
+        find_spare_state(status, "node5/disk0") == Some("failed")
+            && list_entries(&status["problems"], "subject").contains(&"node5/disk0")
+    })
+    .await?;
+    wait_until("the survey for new sets is complete", || async {
+        let output = cluster.try_command(&["admin", "create-sets", "--dry-run"]).await?;
+        Ok(String::from_utf8(output.stderr)?.contains("a set needs 12 spares"))
+    })
+    .await
+}
+
+#[tokio::test]
 async fn members_leave_a_dead_node_and_return_to_it_once_it_is_repaired() -> Result<()> {
     let (cluster, _) = start_with_masters(configure_spares().with_disks_per_node(2)).await?;
     // This node runs the mover.

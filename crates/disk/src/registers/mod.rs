@@ -127,6 +127,17 @@ impl Registers {
         Ok(())
     }
 
+    /// Deletes the database that an opening has set aside as corrupt, if there is one. No code reads it.
+    pub async fn delete_corrupt_database(&self) -> DiskResult<()> {
+        let Shared { io, space, .. } = &*self.0;
+        let delete_file = |file_system: &dyn FileSystem| {
+            remove_if_present(file_system, format::CORRUPT_DATABASE_PATH)?;
+            Ok(file_system.get_space()?)
+        };
+        space.set_space(io.run_job(IoClass::Metadata, delete_file).await?);
+        Ok(())
+    }
+
     /// Ends an opening whose file is frozen, so that the next one writes it again.
     pub(crate) fn end_frozen_opening(&self) {
         let Writer { database, opened_at, .. } = self.get_writer();

@@ -11,19 +11,28 @@ pub(crate) mod status;
 pub(crate) mod stop_check;
 mod uploads;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use barrow_gateway::Gateway;
 use barrow_protocol::messages::{ControlScrub, StartRepair};
+use barrow_protocol::reports::Obstacle;
 use barrow_set_client::{CallError, Cluster};
 use barrow_types::NodeId;
+use parking_lot::Mutex;
 
 pub struct Administration {
     pub cluster: Arc<Cluster>,
     pub gateway: Arc<Gateway>,
+    /// The result of this node's last pass as the mover, by the id of the disk.
+    pub(crate) move_obstacles: Mutex<BTreeMap<String, Obstacle>>,
 }
 
 impl Administration {
+    pub fn new(cluster: Arc<Cluster>, gateway: Arc<Gateway>) -> Self {
+        Self { cluster, gateway, move_obstacles: Mutex::default() }
+    }
+
     /// Makes every disk of the cluster take an inventory pass now and retry failed repairs. Returns
     /// the nodes that could not be told.
     pub async fn start_repair(&self) -> Vec<(NodeId, CallError)> {

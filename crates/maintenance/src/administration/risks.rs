@@ -149,7 +149,7 @@ impl Administration {
         if availability == Availability::Readable {
             return Some(LostObjectDeletion::Readable);
         }
-        let mut search = self.cluster.search_old_disks(set).await;
+        let mut search = self.search_old_disks(set).await;
         let is_member = |disk| set.get_disks().contains(&disk);
         // The members report their own files, and know which of those they have yet to check.
         search.found.retain(|old| {

@@ -171,6 +171,7 @@ impl Administration {
             let name = map.get_disk_name(id);
             status.find_disk(&name, role.set).cloned().unwrap_or_else(|| DiskStatus {
                 path: self.cluster.config.disk_directories.get(&id).cloned(),
+                is_unknown_to_node: status.error.is_none(),
                 ..DiskStatus::new(&name, role.set, DiskState::Failed, Some(reason.to_owned()))
             })
         };

@@ -24,6 +24,14 @@ pub struct StopCheck {
     pub reasons: Vec<String>,
 }
 
+/// Whether the disks that would not notice the removal of a file count as holders.
+enum UnwatchedDisks {
+    /// For a stop, after which the data must not depend on files that may have vanished.
+    Excluded,
+    /// For a move, whose source goes on serving its shards.
+    Counted,
+}
+
 impl Administration {
     /// Checks the sets that have a disk on one of `stopping_nodes`. The stop must not take an
     /// object or part below `min_holders` live holders. The check reserves nothing.
@@ -40,7 +48,7 @@ impl Administration {
             // A former disk serves the shards of objects with under 8 holders, which prevent any stop.
             let mut former = (0..SET_SIZE).flat_map(|member| set.list_former_disks(member));
             (!stopping.is_empty() || former.any(|disk| stopping_nodes.contains(&disk.node)))
-                .then(|| check_set(set, &nodes, stopping, min_holders))
+                .then(|| check_set(set, &nodes, stopping, min_holders, UnwatchedDisks::Excluded))
         });
         let hint_checks = stopping_nodes.iter().map(|&node| self.describe_hint_backlog(node));
         let reasons = Vec::from_iter(join_all(hint_checks).await.into_iter().flatten());
@@ -73,13 +81,14 @@ impl Administration {
     }
 
     /// Returns whether `set` keeps a write quorum, and everything in it 9 holders, without `members`.
-    pub(crate) async fn can_stop_members(
+    pub(crate) async fn can_move_members(
         &self,
         set: SetId,
         members: MemberSet,
         nodes: &[NodeStatus],
     ) -> bool {
-        check_set(&self.cluster.get_set(set), nodes, members, WRITE_QUORUM).await.can_stop
+        let set = &self.cluster.get_set(set);
+        check_set(set, nodes, members, WRITE_QUORUM, UnwatchedDisks::Counted).await.can_stop
     }
 
     /// Returns whether every part of the open uploads of `set` is readable without `members`.
@@ -98,6 +107,7 @@ async fn check_set(
     nodes: &[NodeStatus],
     stopping: MemberSet,
     min_holders: usize,
+    unwatched_disks: UnwatchedDisks,
 ) -> StopCheck {
     let disks = list_member_statuses(set, nodes).map(|(_, disk)| disk);
     let select_members = |is_selected: fn(&DiskStatus) -> bool| -> MemberSet {
@@ -120,8 +130,12 @@ async fn check_set(
             select_members(|disk| disk.state != DiskState::Serving || disk.is_stalled);
         let expected_count = (serving - stopping).len();
         let reporters = Reporters { set, candidates: serving, unresponsive, expected_count };
-        // Their files may have vanished, so the data must not depend on them either.
-        let unwatched = select_members(|disk| disk.watch_error.is_some()) - stopping;
+        let unwatched = match unwatched_disks {
+            UnwatchedDisks::Excluded => {
+                select_members(|disk| disk.watch_error.is_some()) - stopping
+            }
+            UnwatchedDisks::Counted => MemberSet::EMPTY,
+        };
         match fetch_impact(reporters, stopping | unwatched, min_holders).await {
             Some(impact) => {
                 fewest_holders = impact.fewest_holders;

@@ -12,6 +12,7 @@ use barrow_types::{DiskId, MemberSet, MoveCause, MoveEpoch, NodeId, SetId, WRITE
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use super::condition::DiskCondition;
 use super::planner::Plan;
 use super::set_planner::SetObstacle;
 use super::survey::{Member, Survey};
@@ -61,10 +62,19 @@ impl Administration {
 
     /// Reserves a spare for each member of `selection`, or for none. A member whose disk cannot be
     /// read moves at once, because nothing can be copied. Such a disk is given up, also if its member has
-    /// left it earlier. The call can be repeated.
+    /// left it earlier, or if it is a spare. The call can be repeated.
     pub async fn start_drains(&self, selection: &DrainSelection) -> Result<(), MoveError> {
         let may_abandon = || self.cluster.versions.has_feature(Feature::ABANDONED_DISKS);
-        self.commit_command(|survey, _| plan_drains(survey, selection, may_abandon())).await
+        let create_plan = |survey: &Survey, _: &[NodeStatus]| {
+            let on_nodes =
+                selection.nodes.iter().flat_map(|&node| self.cluster.list_configured_disks(node));
+            let mut record = plan_drains(survey, selection, may_abandon())?;
+            if may_abandon() {
+                record = abandon_silent_disks(survey, record, selection, on_nodes);
+            }
+            Ok(record)
+        };
+        self.commit_command(create_plan).await
     }
 
     /// Removes all of `nodes` from the cluster for good, or none. The call can be repeated.
@@ -127,8 +137,12 @@ impl Administration {
     ) -> Vec<String> {
         let has_moved =
             |member: &&Member| survey.map.resolve_role(member.disk, &plan.membership).is_none();
-        let sources = survey.list_members().filter(has_moved).map(|member| member.disk.node);
-        let silent_nodes = &BTreeSet::from_iter(sources) & &survey.silent_nodes;
+        let sources = survey.list_members().filter(has_moved).map(|member| member.disk);
+        let abandoned = &plan.optional.abandoned_disks - &survey.record.optional.abandoned_disks;
+        let is_silent =
+            |node: &NodeId| statuses.get(node.0 as usize).is_none_or(|it| it.error.is_some());
+        let nodes = sources.chain(abandoned).map(|disk| disk.node);
+        let silent_nodes = BTreeSet::from_iter(nodes.filter(is_silent));
         if !silent_nodes.is_empty() && !self.confirm_silence(&silent_nodes, statuses).await {
             let own_name = &survey.map.get_node(self.cluster.node).name;
             return vec![format!("{own_name} cannot reach a node that other nodes reach")];
@@ -187,20 +201,14 @@ fn plan_drains(
 ) -> Result<MoveRecord, MoveError> {
     let mut plan = Plan::new(survey);
     plan.record.drained_nodes.extend(&selection.nodes);
-    let is_unreadable = |disk: &DiskId| {
-        let state = survey.spares.get(disk).map(|spare| spare.state);
-        matches!(state, None | Some(SpareState::Failed | SpareState::Unmounted))
-    };
-    let vacated = survey.record.membership.list_departures().map(|entry| entry.source);
-    let mut abandoned =
-        Vec::from_iter(vacated.filter(|&disk| selection.contains_disk(disk)).filter(is_unreadable));
     let is_spare = |&&disk: &&DiskId| {
         let state = survey.spares.get(&disk).map(|spare| spare.state);
         let departure = survey.record.membership.find_disk_move(disk);
         survey.find_member(disk).is_none()
             && !plan.record.drained_nodes.contains(&disk.node)
-            && !abandoned.contains(&disk)
-            && (departure.is_none_or(|entry| entry.cause.is_source_reusable())
+            && !(survey.is_silent_spare(disk) && (may_abandon || departure.is_some()))
+            && (departure
+                .is_none_or(|it| it.cause.is_source_reusable() || it.cause == MoveCause::Reuse)
                 || matches!(state, Some(SpareState::Ready | SpareState::Receiving)))
     };
     let describe_spare = |&disk: &DiskId| {
@@ -214,8 +222,7 @@ fn plan_drains(
     }
     for member in survey.list_members().filter(|member| selection.contains_disk(member.disk)) {
         let result = plan.plan_move(member, MoveCause::Drain).and_then(|planned| {
-            if member.is_unreadable() {
-                abandoned.push(member.disk);
+            if member.get_condition() == DiskCondition::Down {
                 return plan.check_peers(member).map(|()| plan.record.commit_move(planned));
             }
             plan.record.drains.insert(member.disk, planned);
@@ -226,10 +233,30 @@ fn plan_drains(
             reasons.push(format!("{name} cannot move: {obstacle}"));
         }
     }
-    if may_abandon {
-        abandoned.into_iter().for_each(|disk| plan.record.membership.abandon_disk(disk));
-    }
     if reasons.is_empty() { Ok(plan.record) } else { Err(MoveError::Refused { reasons }) }
+}
+
+/// Gives up the disks of `selection` that have no member in `record`, and do not answer. `node_disks` are
+/// the configured ones of its nodes.
+fn abandon_silent_disks(
+    survey: &Survey,
+    record: MoveRecord,
+    selection: &DrainSelection,
+    node_disks: impl Iterator<Item = DiskId>,
+) -> MoveRecord {
+    let vacated = record.membership.list_departures().map(|entry| entry.source);
+    let known = vacated.chain(survey.spares.keys().copied()).chain(node_disks);
+    let mut disks = BTreeSet::from_iter(known.chain(selection.disks.iter().copied()));
+    disks.retain(|&disk| {
+        selection.contains_disk(disk)
+            && survey.is_silent_spare(disk)
+            && survey.map.resolve_role(disk, &record.membership).is_none()
+    });
+    let mut plan = Plan { survey, record };
+    disks.iter().for_each(|&disk| plan.record.membership.abandon_disk(disk));
+    plan.record.optional.abandoned_disks.extend(disks);
+    plan.record_returned_disks();
+    plan.record
 }
 
 /// `finished_moves` are those whose targets an earlier survey has found to lack nothing.
@@ -250,7 +277,10 @@ fn plan_removal(
         let reason = if members.chain(survey.list_joining_disks()).any(|disk| disk.node == node) {
             "still has members; drain it first"
         } else if record.drains.values().any(|drain| drain.target.node == node) {
-            "is the target of a drain; drain it first"
+            match record.drained_nodes.contains(&node) {
+                true => "is the target of a drain that has no other yet; see `barrow admin status`",
+                false => "is the target of a drain; drain it first",
+            }
         } else if has_refilling_successor(&node) {
             "may have shards that their new disks still lack; wait for `barrow admin drain --wait`"
         } else if statuses[node.0 as usize].error.is_none() {

@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use barrow_disk::DiskError;
 use barrow_erasure::PartLayout;
 use barrow_protocol::messages::{ListOldShards, ListOldUploads, OldDisk};
 use barrow_protocol::records::PlannedMove;
-use barrow_protocol::reports::CopyProgress;
+use barrow_protocol::reports::{CopyProgress, SpareState};
 use barrow_replica::{CopyError, DiskSlot, ShardCopier};
 use barrow_set_client::CallError;
 use barrow_types::{Limit, PartInfo, UploadRef};
@@ -46,6 +47,8 @@ pub(super) struct DrainCopy<'a> {
     /// Has one permit for each free byte of the pipeline.
     pipeline: Semaphore,
     progress: Mutex<CopyProgress>,
+    /// Whether the target has failed, and has neither stored a shard nor finished a pass since.
+    has_target_failed: AtomicBool,
     /// The uploads with a manifest that an earlier pass has copied. Only one whose Complete has failed can
     /// get further shards, and the target fetches those after the commit.
     finished_uploads: Mutex<BTreeSet<UploadRef>>,
@@ -66,46 +69,74 @@ impl<'a> DrainCopy<'a> {
         copier: ShardCopier<'a>,
         drain: PlannedMove,
         node_drain_count: usize,
+        has_target_failed: bool,
     ) -> Self {
         let share = NODE_PIPELINE_BYTES / node_drain_count.max(1) as u64;
         let pipeline = Semaphore::new(share.clamp(MIN_PIPELINE_BYTES, MAX_PIPELINE_BYTES) as usize);
         let (progress, finished_uploads) = Default::default();
-        Self { slot, copier, drain, pipeline, progress, finished_uploads }
+        let has_target_failed = has_target_failed.into();
+        Self { slot, copier, drain, pipeline, progress, has_target_failed, finished_uploads }
     }
 
-    /// Keeps the target's files up to date. Returns only if the target fails.
+    pub fn has_target_failed(&self) -> bool {
+        self.has_target_failed.load(Ordering::Relaxed)
+    }
+
+    /// Keeps the target's files up to date. Returns only if the target fails. A full one has not failed.
     pub async fn run_passes(&self) -> DiskError {
         let mut previous_bytes = u64::MAX;
         loop {
             let started_at = Instant::now();
             let initial_bytes = self.progress.lock().copied_bytes;
-            let error = match self.run_pass().await {
+            match self.run_pass().await {
                 Ok(()) => {
                     let pass_bytes = self.progress.lock().copied_bytes - initial_bytes;
                     let is_shrinking = pass_bytes < previous_bytes / 2;
                     let is_short = started_at.elapsed() < SHORT_PASS_DURATION;
                     previous_bytes = pass_bytes;
-                    self.update_progress(|progress| {
-                        (progress.completed_fraction, progress.has_timed_out) = (1.0, false);
+                    self.record_success(|progress| {
+                        progress.completed_fraction = 1.0;
                         progress.is_finished |= is_short || !is_shrinking;
                     });
-                    None
+                }
+                Err(CopyError::Target(DiskError::Full)) => {
+                    self.record_success(|progress| {
+                        (progress.is_finished, progress.is_target_full) = (false, true);
+                    });
                 }
                 Err(CopyError::Target(error)) => return error,
                 Err(error) => {
                     let has_timed_out = matches!(
                         error,
-                        CopyError::Source(CallError::Timeout | CallError::Disk(DiskError::Stalled))
+                        CopyError::Source(
+                            CallError::Timeout
+                                | CallError::Rpc(_)
+                                | CallError::Disk(DiskError::Stalled)
+                        )
                     );
                     self.update_progress(|progress| {
                         (progress.is_finished, progress.has_timed_out) = (false, has_timed_out);
                     });
-                    Some(error.to_string())
+                    if !self.has_target_failed() {
+                        self.slot
+                            .update_spare_status(|status| status.error = Some(error.to_string()));
+                    }
                 }
-            };
-            self.slot.update_spare_status(|status| status.error = error);
+            }
             sleep(PASS_INTERVAL).await;
         }
+    }
+
+    /// Records that the source and the target have both answered.
+    fn record_success(&self, update: impl FnOnce(&mut CopyProgress)) {
+        self.has_target_failed.store(false, Ordering::Relaxed);
+        self.update_progress(|progress| {
+            (progress.has_timed_out, progress.is_target_full) = (false, false);
+            update(progress);
+        });
+        self.slot.update_spare_status(|status| {
+            (status.state, status.error) = (SpareState::Receiving, None)
+        });
     }
 
     fn update_progress(&self, update: impl FnOnce(&mut CopyProgress)) {
@@ -185,6 +216,10 @@ impl<'a> DrainCopy<'a> {
         MissingShard { upload, part, pass_fraction }: MissingShard,
         first_copy: &OnceLock<(Instant, f64)>,
     ) -> Result<(), CopyError> {
+        if self.copier.disk.get_report().is_full {
+            // Every pass would otherwise read shards that it cannot store.
+            return Err(CopyError::Target(DiskError::Full));
+        }
         let length = PartLayout::new(part.size).get_shard_length();
         let _permits = self.pipeline.acquire_many(length.min(MIN_PIPELINE_BYTES) as u32).await;
         let result = self.copier.copy_shard(source, upload, part).await;
@@ -195,13 +230,11 @@ impl<'a> DrainCopy<'a> {
             let remaining_ratio = (1.0 - pass_fraction) / (pass_fraction - first_fraction);
             (first_time.elapsed().as_secs_f64() * remaining_ratio) as u64
         });
-        self.update_progress(|progress| {
-            progress.has_timed_out = false;
+        self.record_success(|progress| {
             progress.copied_bytes += copied_bytes;
             progress.completed_fraction = progress.completed_fraction.max(pass_fraction);
             progress.remaining_seconds = remaining_seconds;
         });
-        self.slot.update_spare_status(|status| status.error = None);
         Ok(())
     }
 }

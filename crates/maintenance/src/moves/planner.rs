@@ -5,6 +5,7 @@ pub(super) mod tests;
 
 use std::cmp::Reverse;
 
+use barrow_disk::{Space, get_reserve};
 use barrow_placement::Fit;
 use barrow_protocol::records::{MoveRecord, PlannedMove};
 use barrow_protocol::reports::{Obstacle, SpareState};
@@ -12,12 +13,13 @@ use barrow_types::{
     DiskId, MoveCause, NodeId, READ_QUORUM, SET_SIZE, WRITE_QUORUM, mark_rare_branch,
 };
 
+use super::condition::DiskCondition;
 use super::record::select_voters;
 use super::survey::{Member, Survey};
 
 /// One in this many spares is kept for failed disks and for sets that lack two members. A dead node
 /// could otherwise take them all.
-const RESERVE_DIVISOR: usize = 8;
+pub(super) const RESERVE_DIVISOR: usize = 8;
 
 /// Returns whether a disk of `size` would noticeably reduce the capacity of a set whose disks have
 /// `usual_size`. Status calls a disk small below the same share.
@@ -64,7 +66,7 @@ impl<'a> Plan<'a> {
         match self.survey.count_working_peers(member) {
             _ if self.survey.pending_sets.contains(&member.role.set) => Err(Obstacle::TooFewPeers),
             ..READ_QUORUM => Err(Obstacle::TooFewPeers),
-            ..WRITE_QUORUM if member.serves_reads() => Err(Obstacle::SourceNeeded),
+            ..WRITE_QUORUM if member.get_condition().serves_reads() => Err(Obstacle::SourceNeeded),
             _ => Ok(()),
         }
     }
@@ -75,8 +77,10 @@ impl<'a> Plan<'a> {
     /// It does not wait for a disk that is down, or for an earlier target that does not open. Two such
     /// disks could otherwise keep each other from being replaced.
     pub fn check_blank_peers(&self, member: &Member) -> Result<(), Obstacle> {
-        let is_blank =
-            |peer: &Member| peer.is_copying_registers() || self.survey.is_starting_target(peer);
+        let is_blank = |peer: &Member| {
+            matches!(peer.get_condition(), DiskCondition::CatchingUp { is_blank: true, .. })
+                || self.survey.is_starting_target(peer)
+        };
         let get_epoch = |record: &MoveRecord| record.membership.get_set_epoch(member.role.set);
         let has_moved = get_epoch(&self.record) != get_epoch(&self.survey.record);
         match has_moved || self.survey.list_peers(member).any(is_blank) {
@@ -129,12 +133,16 @@ impl<'a> Plan<'a> {
     }
 
     /// Returns a move of `member` to the target of its drain if that is still usable, and otherwise
-    /// to the best free spare.
+    /// to the best free spare. A full target yields to a spare that has room.
     pub fn plan_move(&self, member: &Member, cause: MoveCause) -> Result<PlannedMove, Obstacle> {
         let reserved = self.record.drains.get(&member.disk).map(|drain| drain.target);
         let target = match reserved.filter(|&target| self.is_target_usable(member, target)) {
+            // The plan of the sets needs the other spares.
+            Some(target) if self.is_full(target) && cause != MoveCause::NewSet => {
+                self.choose_spare(member, |spare| self.has_room(member, spare)).unwrap_or(target)
+            }
             Some(target) => target,
-            None => self.choose_spare(member)?,
+            None => self.choose_spare(member, |_| true)?,
         };
         Ok(PlannedMove { role: member.role, source: member.disk, target, cause })
     }
@@ -145,6 +153,31 @@ impl<'a> Plan<'a> {
         matches!(state, Some(SpareState::Ready | SpareState::Receiving))
             && !self.record.drained_nodes.contains(&target.node)
             && self.rate_fit(member, target) != Fit::Unacceptable
+            // Other files have then filled it.
+            && !(self.is_full(target) && self.has_room(member, target))
+    }
+
+    fn is_full(&self, target: DiskId) -> bool {
+        self.survey.spares[&target].copy.is_some_and(|copy| copy.is_target_full)
+    }
+
+    /// Returns whether `spare` is large enough for the data of `member` beside its reserve.
+    fn has_room(&self, member: &Member, spare: DiskId) -> bool {
+        let total_bytes = self.survey.spares[&spare].total_bytes;
+        let reserve = get_reserve(Space { total_bytes, available_bytes: total_bytes });
+        total_bytes - reserve > self.survey.compute_peer_median(member, Member::get_used_bytes)
+    }
+
+    /// Notes the former disks that have become targets, and stops giving up the spares that answer again.
+    pub fn record_returned_disks(&mut self) {
+        let MoveRecord { membership, drains, optional, .. } = &mut self.record;
+        drains.values().for_each(|drain| membership.record_reuse(drain.target));
+        optional.abandoned_disks.retain(|&disk| {
+            let is_opening =
+                self.survey.spares.get(&disk).is_some_and(|it| it.state == SpareState::Opening);
+            (self.survey.is_silent_spare(disk) || is_opening)
+                && self.survey.map.resolve_role(disk, membership).is_none()
+        });
     }
 
     /// Returns the spares that are ready, and that no move of this plan has taken.
@@ -215,7 +248,11 @@ impl<'a> Plan<'a> {
         self.survey.map.rate_fit(member.role.set, &disks, disk)
     }
 
-    fn choose_spare(&self, member: &Member) -> Result<DiskId, Obstacle> {
+    fn choose_spare(
+        &self,
+        member: &Member,
+        is_eligible: impl Fn(DiskId) -> bool,
+    ) -> Result<DiskId, Obstacle> {
         let used_bytes = self.survey.compute_peer_median(member, Member::get_used_bytes);
         let usual_bytes = self.survey.compute_peer_median(member, Member::get_total_bytes);
         let get_size = |disk: DiskId| self.survey.spares[&disk].total_bytes;
@@ -229,6 +266,7 @@ impl<'a> Plan<'a> {
             (
                 rate_fit(disk),
                 is_smaller(get_size(disk), usual_bytes),
+                !self.has_room(member, disk),
                 concentration.on_node,
                 // A node that refills several disks shares its link among them.
                 self.count_refills(disk.node),
@@ -236,7 +274,10 @@ impl<'a> Plan<'a> {
                 Reverse(free_count),
             )
         };
-        let large_spares = free_spares.iter().copied().filter(|&disk| get_size(disk) > used_bytes);
+        let large_spares = free_spares
+            .iter()
+            .copied()
+            .filter(|&disk| get_size(disk) > used_bytes && is_eligible(disk));
         match large_spares.min_by_key(get_rank) {
             Some(best) if rate_fit(best) != Fit::Unacceptable => Ok(best),
             Some(_) => Err(Obstacle::SparesTooClose),

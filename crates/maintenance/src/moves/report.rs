@@ -1,6 +1,6 @@
 //! The spares and moves in `barrow admin status`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +9,10 @@ use barrow_protocol::records::{MoveRecord, PlannedMove, SetRequest};
 use barrow_protocol::reports::{
     Departure, DrainStatus, Health, MoveStatus, NodeStatus, Obstacle, SetStatus, Takeover,
 };
-use barrow_types::version::Feature;
-use barrow_types::{Membership, Move, MoveCause, READ_QUORUM, SetId, WRITE_QUORUM};
+use barrow_types::{Membership, Move, MoveCause, SetId, WRITE_QUORUM};
 use tokio::time::timeout;
 
+use super::coverage::list_uncovered_nodes;
 use super::planner::Plan;
 use super::record::select_voters;
 use super::set_creation::count_forming_sets;
@@ -63,7 +63,9 @@ impl Administration {
         };
         let concentrated = survey.list_members().filter(is_concentrated);
         let moves = record.membership.list_departures();
-        let moves = moves.filter(|entry| !record.removed_nodes.contains(&entry.source.node));
+        let moves = moves.filter(|entry| {
+            !record.removed_nodes.contains(&entry.source.node) && entry.cause != MoveCause::Reuse
+        });
         let drained_nodes = map.list_nodes().filter(|node| {
             record.drained_nodes.contains(node) && !record.removed_nodes.contains(node)
         });
@@ -80,7 +82,15 @@ impl Administration {
             true => plan_sets(&plan, unreserved).obstacle,
             false => Some(SetObstacle::SurveyIncomplete),
         });
-        let waits_for_parts = !self.cluster.versions.has_feature(Feature::ABANDONED_DISKS);
+        let obstacles = &Obstacles::new(survey, nodes);
+        let spare_count = self.count_spares(survey);
+        let mut uncovered_nodes = Vec::new();
+        if spare_count > 0 {
+            let members =
+                survey.sets.iter().map(|set| std::array::from_fn(|index| set[index].disk));
+            let spares = Vec::from_iter(plan.list_free_spares());
+            uncovered_nodes = list_uncovered_nodes(map, &Vec::from_iter(members), &spares);
+        }
         MoveStatus {
             pending_set_count: record.set_request.set_count
                 + count_forming_sets(&record.membership, active_set_count),
@@ -88,13 +98,21 @@ impl Administration {
             is_current: current.is_some(),
             is_suspended: record.is_suspended,
             spare_delay_seconds: self.cluster.config.repair.spare_delay.as_secs(),
-            spare_count: self.count_spares(survey),
+            spare_count,
             ready_spare_count: plan.list_free_spares().count(),
             reserved_spare_count: plan.count_reserved_spares(),
-            takeovers: list_takeovers(survey, sets, waits_for_parts),
-            drains: record.drains.values().map(|drain| describe_drain(survey, drain)).collect(),
+            takeovers: list_takeovers(survey, obstacles),
+            drains: record
+                .drains
+                .values()
+                .map(|drain| describe_drain(survey, drain, obstacles))
+                .collect(),
             drained_nodes: drained_nodes.map(|node| map.get_node(node).name.clone()).collect(),
             departures: moves.filter_map(|entry| describe_departure(survey, entry)).collect(),
+            uncovered_nodes: uncovered_nodes
+                .into_iter()
+                .map(|node| map.get_node(node).name.clone())
+                .collect(),
             concentrated_disks: concentrated.map(|member| map.get_disk_name(member.disk)).collect(),
         }
     }
@@ -112,29 +130,57 @@ fn has_needed_donor(plan: &Plan, sets: &[SetStatus]) -> bool {
         .any(is_needed)
 }
 
-fn list_takeovers(survey: &Survey, sets: &[SetStatus], waits_for_parts: bool) -> Vec<Takeover> {
-    let is_writable = |set: &&SetId| {
-        let members = survey.sets[set.0 as usize].iter();
-        members.filter(|member| member.is_working()).count() >= WRITE_QUORUM
-    };
-    let (voters, quorum) = select_voters(survey.sets.len());
-    let can_decide = voters.iter().filter(is_writable).count() >= quorum;
+/// Why the movers leave members in place.
+struct Obstacles<'a> {
+    can_decide: bool,
+    /// What they have found in their last pass, by the id of the disk.
+    reported: BTreeMap<&'a str, Obstacle>,
+}
+
+impl<'a> Obstacles<'a> {
+    fn new(survey: &Survey, nodes: &'a [NodeStatus]) -> Self {
+        let is_writable = |set: &&SetId| {
+            let members = survey.sets[set.0 as usize].iter();
+            members.filter(|member| member.is_working()).count() >= WRITE_QUORUM
+        };
+        let (voters, quorum) = select_voters(survey.sets.len());
+        let reported = nodes.iter().flat_map(|node| &node.move_obstacles);
+        Self {
+            can_decide: voters.iter().filter(is_writable).count() >= quorum,
+            reported: reported.map(|(disk, &obstacle)| (disk.as_str(), obstacle)).collect(),
+        }
+    }
+
+    fn check_disk(&self, disk: &str) -> Result<(), Obstacle> {
+        match self.reported.get(disk) {
+            _ if !self.can_decide => Err(Obstacle::NoDecidingSet),
+            Some(&obstacle) => Err(obstacle),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The mover plans a takeover only after `repair.spare_delay`, so this predicts its plan.
+fn list_takeovers(survey: &Survey, obstacles: &Obstacles) -> Vec<Takeover> {
     let (current, mut plan) = (Plan::new(survey), Plan::new(survey));
     let mut takeovers = Vec::new();
     for member in plan.list_outages() {
-        let planned = plan.plan_takeover(member);
-        let uploads = sets[member.role.set.0 as usize].uploads.by_live_holders;
-        let has_unreadable_upload = uploads[..READ_QUORUM].iter().any(|&count| count > 0);
-        let planned = planned.and_then(|planned| match can_decide {
-            true if waits_for_parts && has_unreadable_upload => Err(Obstacle::PartsNeeded),
-            true => Ok(planned),
-            false => Err(Obstacle::NoDecidingSet),
-        });
+        let disk = survey.map.get_disk_name(member.disk);
+        let planned =
+            plan.plan_takeover(member).and_then(|planned| match obstacles.check_disk(&disk) {
+                // The others concern only its drain.
+                Err(
+                    obstacle @ (Obstacle::NoDecidingSet
+                    | Obstacle::SourceNeeded
+                    | Obstacle::PartsNeeded),
+                ) => Err(obstacle),
+                _ => Ok(planned),
+            });
         if let Ok(planned) = planned {
             plan.record.commit_move(planned);
         }
         takeovers.push(Takeover {
-            disk: survey.map.get_disk_name(member.disk),
+            disk,
             set: member.role.set.0,
             target: planned.ok().map(|planned| survey.map.get_disk_name(planned.target)),
             obstacle: planned.and(current.check_blank_peers(member)).err(),
@@ -143,12 +189,14 @@ fn list_takeovers(survey: &Survey, sets: &[SetStatus], waits_for_parts: bool) ->
     takeovers
 }
 
-fn describe_drain(survey: &Survey, drain: &PlannedMove) -> DrainStatus {
+fn describe_drain(survey: &Survey, drain: &PlannedMove, obstacles: &Obstacles) -> DrainStatus {
+    let disk = survey.map.get_disk_name(drain.source);
     let spare = survey.spares.get(&drain.target);
     let error =
         spare.map_or(Some("its node does not answer".to_owned()), |spare| spare.error.clone());
     DrainStatus {
-        disk: survey.map.get_disk_name(drain.source),
+        obstacle: obstacles.check_disk(&disk).err(),
+        disk,
         set: drain.role.set.0,
         target: survey.map.get_disk_name(drain.target),
         cause: drain.cause,

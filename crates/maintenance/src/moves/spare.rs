@@ -29,12 +29,20 @@ struct Spare<'a> {
     probed_at: Option<Instant>,
     /// The pause after the next verdict that does not release a vacated disk.
     release_interval: Duration,
+    /// Whether the last copy to this disk has ended with its failure. It stays failed until one advances,
+    /// because the mover replaces only a target that is unusable without interruption.
+    has_copy_failed: bool,
 }
 
 impl Administration {
     pub async fn run_spare(&self, slot: &DiskSlot<MaintainedReplica>) -> Infallible {
-        let mut spare =
-            Spare { administration: self, slot, probed_at: None, release_interval: CHECK_INTERVAL };
+        let mut spare = Spare {
+            administration: self,
+            slot,
+            probed_at: None,
+            release_interval: CHECK_INTERVAL,
+            has_copy_failed: false,
+        };
         loop {
             if let Err(ClosedDisk { state, reason, .. }) = spare.run_step().await {
                 let state = match state {
@@ -154,39 +162,46 @@ impl Spare<'_> {
             self.watch_for_stall(io.probe_spare()).await?;
             self.probed_at = Some(Instant::now());
         }
+        self.has_copy_failed = false;
         self.publish_state(SpareState::Ready, None);
         Ok(())
     }
 
     /// Returns once the record no longer has `drain`, or the disk fails.
-    async fn receive_copy(&self, drain: PlannedMove) -> Result<(), ClosedDisk> {
+    async fn receive_copy(&mut self, drain: PlannedMove) -> Result<(), ClosedDisk> {
         let cluster = &self.administration.cluster;
         let (disk, set) = self.slot.open_for_copy(drain.role).await?;
-        self.publish_state(SpareState::Receiving, None);
+        if !self.has_copy_failed {
+            self.publish_state(SpareState::Receiving, None);
+        }
         let is_reserved = || {
             let record = cluster.get_known_move_record().unwrap_or_default();
             let current = record.find_reservation(self.slot.id);
             current.is_some_and(|current| current.role == drain.role) && !set.is_retired()
         };
-        let watch_disk = async {
-            while is_reserved() {
-                self.watch_for_stall(disk.check_volume()).await?;
-                self.slot.update_spare_status(|status| status.state = SpareState::Receiving);
-                sleep(CHECK_INTERVAL).await;
-            }
-            Ok(())
-        };
         let record = cluster.get_known_move_record().unwrap_or_default();
         let node_drains = record.drains.values().filter(|other| other.target.node == cluster.node);
         let reads = &SourceReads::default();
         let copier = ShardCopier { set: &set, member: drain.role.member, disk: &disk, reads };
-        let copy = DrainCopy::new(self.slot, copier, drain, node_drains.count());
+        let copy =
+            DrainCopy::new(self.slot, copier, drain, node_drains.count(), self.has_copy_failed);
+        let watch_disk = async {
+            while is_reserved() {
+                self.watch_for_stall(disk.check_volume()).await?;
+                if !copy.has_target_failed() {
+                    self.slot.update_spare_status(|status| status.state = SpareState::Receiving);
+                }
+                sleep(CHECK_INTERVAL).await;
+            }
+            Ok(())
+        };
         let result = tokio::select! {
             biased;
             result = watch_disk => result,
             error = copy.run_passes() => Err(error),
         };
         self.slot.update_spare_status(|status| status.copy = None);
+        self.has_copy_failed = result.is_err();
         disk.close().await;
         Ok(result?)
     }

@@ -7,19 +7,29 @@ use std::time::Duration;
 use barrow_disk::DiskState;
 use barrow_placement::ClusterMap;
 use barrow_protocol::StoreError;
-use barrow_protocol::messages::{ProbeAbsentNodes, SurveyNode};
+use barrow_protocol::envelope::NodeCall;
+use barrow_protocol::messages::{ProbeAbsentNodes, RelaySurvey, SurveyNode};
 use barrow_protocol::records::{DECIDING_SET, MoveRecord};
 use barrow_protocol::reports::{DiskStatus, NodeStatus, SpareState, SpareStatus};
 use barrow_runtime::audit_layout_change;
 use barrow_set_client::{CallError, compute_median};
+use barrow_types::version::Feature;
 use barrow_types::{DiskId, MemberSet, Move, NodeId, READ_QUORUM, Role, SetId};
-use futures::future::join_all;
-use tokio::time::Instant;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all, select_ok};
+use tokio::time::{Instant, timeout};
 
+use super::condition::DiskCondition;
 use crate::administration::Administration;
 
 /// A node that was paused for longer must not act on what it has seen before.
 const MAX_SURVEY_AGE: Duration = Duration::from_mins(1);
+/// A node that has not answered by then is also asked through [`RELAY_COUNT`] others.
+const RELAY_DELAY: Duration = Duration::from_millis(500);
+const RELAY_COUNT: usize = 3;
+pub(super) const MAX_SURVEY_DURATION: Duration = RELAY_DELAY.saturating_add(RelaySurvey::TIMEOUT);
+
+type StatusReply = BoxFuture<'static, Result<NodeStatus, CallError>>;
 
 pub(super) struct Member {
     pub disk: DiskId,
@@ -29,15 +39,16 @@ pub(super) struct Member {
 }
 
 impl Member {
-    pub fn is_working(&self) -> bool {
-        self.status.as_ref().is_some_and(DiskStatus::is_working)
+    pub fn get_condition(&self) -> DiskCondition {
+        DiskCondition::from_status(self.status.as_ref())
     }
 
-    /// A full disk reports an error once its write probe has failed, but can still be copied.
-    pub fn lacks_only_space(&self) -> bool {
-        self.status.as_ref().is_some_and(|disk| {
-            disk.state == DiskState::Serving && disk.is_full && !disk.is_stalled
-        })
+    pub fn is_working(&self) -> bool {
+        self.get_condition() == DiskCondition::Working
+    }
+
+    pub fn is_out_of_service(&self) -> bool {
+        self.get_condition().is_out_of_service()
     }
 
     /// Returns 0 if the disk does not report its size.
@@ -53,36 +64,6 @@ impl Member {
         self.status.as_ref().is_some_and(|disk| disk.has_recent_errors)
     }
 
-    /// A disk that catches up without errors needs only time, and a full one only space, unless
-    /// it hangs.
-    pub fn is_out_of_service(&self) -> bool {
-        self.status.as_ref().is_none_or(|disk| {
-            let is_catching_up = matches!(disk.state, DiskState::Blank | DiskState::CatchingUp)
-                && disk.error.is_none();
-            disk.is_stalled || !(disk.is_working() || is_catching_up || disk.is_full)
-        })
-    }
-
-    /// Returns whether the disk has no registers yet, and is copying them from its peers.
-    pub fn is_copying_registers(&self) -> bool {
-        self.status
-            .as_ref()
-            .is_some_and(|disk| disk.state == DiskState::Blank && !self.is_out_of_service())
-    }
-
-    /// Returns whether a drain cannot expect to copy anything from the disk.
-    pub fn is_unreadable(&self) -> bool {
-        let is_opening = self.status.as_ref().is_some_and(|disk| disk.state == DiskState::Opening);
-        self.is_out_of_service() && !self.serves_reads() && !is_opening
-    }
-
-    /// Returns whether a move takes a disk from the set that its reads can still use.
-    pub fn serves_reads(&self) -> bool {
-        self.status.as_ref().is_some_and(|disk| {
-            (disk.state == DiskState::Serving || disk.serves_only_reads) && !disk.is_stalled
-        })
-    }
-
     /// Returns whether the disk is in service, but is not known to have everything yet.
     pub fn is_refilling(&self) -> bool {
         !self.is_out_of_service() && !self.is_refilled()
@@ -91,7 +72,7 @@ impl Member {
     /// Returns whether the disk works, has checked its files and lacks no object.
     pub fn is_refilled(&self) -> bool {
         self.status.as_ref().is_some_and(|disk| {
-            let is_checked = !disk.is_unchecked && !disk.is_behind;
+            let is_checked = (!disk.is_unchecked || disk.is_only_unwatched) && !disk.is_behind;
             disk.is_working() && is_checked && disk.repair.pending_objects == 0
         })
     }
@@ -154,6 +135,12 @@ impl Survey {
 
     pub fn has_unexamined_spare(&self) -> bool {
         self.spares.values().any(|spare| spare.state == SpareState::Opening)
+    }
+
+    /// Returns whether `disk`, which has no member, does not answer.
+    pub fn is_silent_spare(&self, disk: DiskId) -> bool {
+        let state = self.spares.get(&disk).map(|spare| spare.state);
+        matches!(state, None | Some(SpareState::Failed | SpareState::Unmounted))
     }
 
     /// Returns the disks of a created set that the map still lacks.
@@ -298,13 +285,39 @@ impl Administration {
         join_all(reports).await.iter().flatten().all(|report| !report.has_reply)
     }
 
+    /// The result is the same on either side of a broken link, so that two movers agree.
     async fn survey_nodes(&self, map: &ClusterMap, record: &MoveRecord) -> Vec<NodeStatus> {
-        let call = &SurveyNode(record.clone());
-        let survey_node = |node| async move {
-            let reply = self.cluster.call_node(node, call).await;
-            let status = reply.and_then(|report| report.decode_report().map_err(CallError::from));
-            self.complete_node_status(node, status)
+        let (cluster, call) = (&self.cluster, &SurveyNode(record.clone()));
+        let call_node = |node| {
+            let reply = cluster.call_node(node, call);
+            reply.map(|reply| Ok::<_, CallError>(reply?.decode_report()?)).boxed().shared()
         };
-        join_all(map.list_nodes().map(survey_node)).await
+        let replies = Vec::from_iter(map.list_nodes().map(call_node));
+        _ = timeout(RELAY_DELAY, join_all(replies.clone())).await;
+        let respondents = map.list_nodes().zip(&replies).filter(|(node, reply)| {
+            *node != cluster.node && reply.peek().is_some_and(Result::is_ok)
+        });
+        let respondents = Vec::from_iter(respondents.map(|(node, _)| node));
+        // Adjacent nodes often share a rack.
+        let relays = respondents.iter().step_by(respondents.len().div_ceil(RELAY_COUNT).max(1));
+        let relays = &Vec::from_iter(
+            relays.filter(|_| cluster.versions.has_feature(Feature::RELAYED_SURVEYS)),
+        );
+        let survey_node = async |(node, direct): (NodeId, Shared<StatusReply>)| {
+            if !matches!(direct.peek(), Some(Ok(_) | Err(CallError::NodeRemoved))) {
+                let call = RelaySurvey { node, survey: SurveyNode(record.clone()) };
+                let relayed = relays.iter().map(|&&relay| {
+                    let reply = cluster.call_node(relay, &call);
+                    reply
+                        .map(|reply| Ok(reply?.ok_or(CallError::Timeout)?.decode_report()?))
+                        .boxed()
+                });
+                if let Ok((status, _)) = select_ok(relayed.chain([direct.clone().boxed()])).await {
+                    return self.complete_node_status(node, Ok(status));
+                }
+            }
+            self.complete_node_status(node, direct.await)
+        };
+        join_all(map.list_nodes().zip(replies).map(survey_node)).await
     }
 }

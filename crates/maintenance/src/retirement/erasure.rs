@@ -37,7 +37,7 @@ impl Administration {
             let (owner, record) = self.gateway.locate_key(key).await?;
             for version in self.gateway.list_key_versions(&owner, &record).await? {
                 let Some(object) = &version.object else { continue };
-                let reason = match find_use(old_set, &owner, object).await {
+                let reason = match find_use(old_set, &owner, object, is_search_complete).await {
                     Use::None => continue,
                     Use::Shards => "`barrow admin salvage` can restore it".to_owned(),
                     Use::Manifest if may_have_copy(key.clone(), version.clone()).await => {
@@ -46,7 +46,8 @@ impl Administration {
                     Use::Manifest if is_search_complete => continue,
                     Use::Manifest => {
                         format!(
-                            "these disks may have its other shards: {}",
+                            "these disks may have its other shards; bring them back, or give up a \
+                             dead one with `barrow admin drain`: {}",
                             found.failures.join("; ")
                         )
                     }
@@ -62,7 +63,8 @@ impl Administration {
         };
         // Only the keys of the live set matter, so the old databases may be damaged.
         let no_disks = OldSet::new(&self.cluster, Vec::new());
-        let mut next_start = (!old_set.members.is_empty()).then(String::new);
+        let mut next_start =
+            (!old_set.members.is_empty() || !found.silent_disks.is_empty()).then(String::new);
         while let Some(start) = next_start {
             let keys;
             (keys, next_start) = no_disks.list_keys(&start, Some(set)).await?;
@@ -119,12 +121,19 @@ enum Use {
     Unknown(StoreError),
 }
 
-async fn find_use(old_set: &OldSet<'_>, owner: &LocatedKey, object: &ObjectInfo) -> Use {
+async fn find_use(
+    old_set: &OldSet<'_>,
+    owner: &LocatedKey,
+    object: &ObjectInfo,
+    is_search_complete: bool,
+) -> Use {
     let ObjectData::Sharded { manifest, .. } = object.data else { return Use::None };
     let old_files = &OldFiles::new(old_set, owner.get_upload_ref(object.upload_id), false);
     let result = match ObjectFiles::find_files(old_files, &owner.set, manifest).await {
         Ok(FileSearch::Complete) => return Use::None,
         Ok(FileSearch::Recoverable(_)) => Use::Shards,
+        // A silent disk may have the manifest too.
+        Ok(FileSearch::TooFewShards) if !is_search_complete => return Use::Manifest,
         Ok(FileSearch::TooFewShards) => Use::Manifest,
         Err(error) => Use::Unknown(error),
     };

@@ -53,6 +53,9 @@ pub struct SalvageSources {
     pub sources: Vec<SalvageSource>,
     /// The nodes and disks that could not be searched.
     pub failures: Vec<String>,
+    /// The ids of the disks that do not answer, and may have data from before a reset.
+    #[serde(default)]
+    pub silent_disks: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +137,7 @@ impl Administration {
                 live_incarnations,
             });
         }
-        Ok(SalvageSources { sources, failures: found.failures })
+        Ok(SalvageSources { sources, failures: found.failures, silent_disks: found.silent_disks })
     }
 
     /// Lists what a salvage would do, from `bucket/key` = `start` on. It changes nothing.

@@ -15,12 +15,15 @@ pub(super) struct SearchResult {
     pub disks: Vec<OldDisk>,
     /// The nodes that could not be searched, each with its error.
     pub failures: Vec<String>,
+    /// The disks that do not answer, and whose data from before a reset may still be of use.
+    pub silent_disks: Vec<String>,
 }
 
 impl SearchResult {
     pub fn add_result(&mut self, other: Self) {
         self.disks.extend(other.disks);
         self.failures.extend(other.failures);
+        self.silent_disks.extend(other.silent_disks);
         // Nodes that share a machine find the same directory.
         self.disks.sort();
         self.disks.dedup_by(|a, b| OldDisk { node: b.node, ..a.clone() } == *b);
@@ -35,11 +38,23 @@ impl Administration {
         self.search_volumes(calls.into()).await
     }
 
+    /// Like [`barrow_set_client::Cluster::search_old_disks`], but also knows which spares are given up.
+    pub(crate) async fn search_old_disks(&self, set: &SetClient) -> OldDiskSearch {
+        let mut search = self.cluster.search_old_disks(set).await;
+        let is_spare = |silent: &SilentDisk| !set.get_disks().contains(&silent.disk);
+        if search.silent.iter().any(is_spare)
+            && let Ok(record) = self.read_move_record().await
+        {
+            search.abandon_disks(|disk| record.is_abandoned(disk));
+        }
+        search
+    }
+
     /// Returns the data from before the resets of `set`, on any disk that has or had one of its members.
     /// Those disks may also have such data of other sets.
     pub(super) async fn find_retired_data(&self, set: &SetClient) -> SearchResult {
-        let OldDiskSearch { found: mut disks, silent, .. } =
-            self.cluster.search_old_disks(set).await;
+        let OldDiskSearch { found: mut disks, silent, abandoned, .. } =
+            self.search_old_disks(set).await;
         // The members of an overlooked set have the files of its contested keys.
         let is_overlooked = self.cluster.get_retirements().is_overlooked(set.id);
         let is_retired = |disk: &OldDisk| {
@@ -56,9 +71,14 @@ impl Administration {
             false => true,
         });
         let map = self.cluster.get_largest_map();
+        // Until the other disks are erased, one that is given up can still return and complete a salvage.
+        let unknown = silent.iter().filter(|_| self.cluster.was_reset(set));
+        let unknown = unknown.chain(abandoned.iter().filter(|_| was_reset));
+        let silent_disks = unknown.map(|silent| map.get_disk_name(silent.disk)).collect();
         let describe_failure =
             |SilentDisk { disk, reason, .. }| format!("{}: {reason}", map.get_disk_name(disk));
-        SearchResult { disks, failures: silent.into_iter().map(describe_failure).collect() }
+        let failures = silent.into_iter().map(describe_failure).collect();
+        SearchResult { disks, failures, silent_disks }
     }
 
     /// Makes every node look in each of `paths`. Fails if one of those has no disk on any node.

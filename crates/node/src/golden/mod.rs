@@ -21,8 +21,8 @@ use barrow_protocol::records::{
     AccessKeyRecord, BucketCopy, BucketCopyV1, BucketFields, BucketRecord, BucketRecordV2,
     CLOCK_REGISTER, ClockFields, ClockRecord, EXPIRY_REGISTER, ExpansionRecord, ExpiryRecord,
     KeyFields, KeyRecord, KeyRecordV2, KeyRecordV3, MEMBERS_REGISTER, MOVES_REGISTER, MemberRecord,
-    MoveVote, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord, RevocationRecord,
-    RevocationRecordV1, VersionFields, VersionRecord, encode_record,
+    MoveFields, MoveVote, RETIREMENTS_REGISTER, REVOCATIONS_REGISTER, RegisterRecord,
+    RevocationRecord, RevocationRecordV1, VersionFields, VersionRecord, encode_record,
 };
 use barrow_types::encoding::{Versioned, encode_value};
 use barrow_types::optional_fields::OptionalFields;
@@ -137,6 +137,7 @@ fn formats_match_the_golden_file() {
     let moved_address = ADDRESS.map(|address| MemberAddress { epochs, ..address });
     digests.add_digest("address of a moved member".to_owned(), &encode_value(&moved_address));
     digests.add_digest("abandonment of a disk".to_owned(), &encode_value(&MoveCause::Abandonment));
+    digests.add_digest("reuse of a disk".to_owned(), &encode_value(&MoveCause::Reuse));
     digests.add_frame::<DeferralRequest>("deferral request");
     digests.add_frame::<Command>("shard command");
     digests.add_frame::<ShardReply>("shard reply");
@@ -179,6 +180,7 @@ fn formats_match_the_golden_file() {
     digests.add_optional_fields::<KeyFields>("key record");
     digests.add_optional_fields::<LabelFields>("disk label");
     digests.add_optional_fields::<ManifestFields>("manifest");
+    digests.add_optional_fields::<MoveFields>("move record");
     digests.add_optional_fields::<PartFields>("part");
     digests.add_optional_fields::<VersionFields>("version record");
 

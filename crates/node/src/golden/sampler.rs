@@ -135,9 +135,9 @@ impl<'de> Deserializer<'de> for &Sampler {
         variants: Names,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        // A move of cluster version 5 keeps its bytes. The cause that version 6 appends has its own digest.
+        // A move of cluster version 5 keeps its bytes. The causes that version 6 appends have their own digests.
         let variants = match name {
-            "MoveCause" => variants.strip_suffix(&["abandonment"]).unwrap_or(variants),
+            "MoveCause" => variants.strip_suffix(&["abandonment", "reuse"]).unwrap_or(variants),
             _ => variants,
         };
         let index = {

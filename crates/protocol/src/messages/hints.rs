@@ -7,7 +7,7 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use barrow_disk_types::STALL_THRESHOLD;
-use barrow_types::{NodeId, PartInfo, PartNumber, UploadRef};
+use barrow_types::{MemberSet, NodeId, PartInfo, PartNumber, SetGeneration, SetId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{DiskCall, NodeCall, StreamCall};
@@ -110,6 +110,20 @@ impl DiskCall for AwaitHints {
     const TIMEOUT: Duration = STALL_THRESHOLD;
     /// How long the disk needs for them, or `None` if it expects none within `timeout`.
     type Reply = Option<Duration>;
+}
+
+/// Asks a gateway for which members it has hints of `upload`, whether or not it has offered them.
+#[derive(Serialize, Deserialize)]
+pub struct ListHintedMembers {
+    pub set: SetId,
+    pub generation: SetGeneration,
+    pub upload: UploadRef,
+}
+
+impl NodeCall for ListHintedMembers {
+    const METHOD: &str = "hints.list_members";
+    const TIMEOUT: Duration = STALL_THRESHOLD;
+    type Reply = MemberSet;
 }
 
 /// Asks a gateway how long it would take to deliver its hints if it stopped now.

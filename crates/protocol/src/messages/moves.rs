@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use barrow_disk_types::{DiskResult, StoredShards};
-use barrow_types::{Membership, UploadRef};
+use barrow_types::{Membership, NodeId, UploadRef};
 use serde::{Deserialize, Serialize};
 
 use super::salvage::OldDisk;
@@ -29,6 +29,20 @@ impl NodeCall for SurveyNode {
     const METHOD: &str = "moves.survey_node";
     const TIMEOUT: Duration = Duration::from_secs(3);
     type Reply = JsonReport<NodeStatus>;
+}
+
+/// Sends `survey` on to `node`, which has not answered the caller.
+#[derive(Serialize, Deserialize)]
+pub struct RelaySurvey {
+    pub node: NodeId,
+    pub survey: SurveyNode,
+}
+
+impl NodeCall for RelaySurvey {
+    const METHOD: &str = "moves.relay_survey";
+    const TIMEOUT: Duration = SurveyNode::TIMEOUT.saturating_add(Duration::from_millis(500));
+    /// `None` if `node` does not answer the relay either.
+    type Reply = Option<JsonReport<NodeStatus>>;
 }
 
 /// Lists the uploads with files on `disk` whose register id starts with `first_byte`.

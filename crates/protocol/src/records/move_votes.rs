@@ -12,6 +12,7 @@
 
 use barrow_consensus::IndexEntry;
 use barrow_types::encoding::Versioned;
+use barrow_types::optional_fields::OptionalFields;
 use barrow_types::{RegisterId, SetGeneration, SetId};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,14 @@ pub struct MoveVote {
 impl Versioned for MoveVote {
     const FORMAT_NAME: &str = "vote on moves";
     const FORMAT_VERSION: u8 = 1;
+
+    fn get_optional_fields(&self) -> Option<&dyn OptionalFields> {
+        Some(&self.record.optional)
+    }
+
+    fn get_optional_fields_mut(&mut self) -> Option<&mut dyn OptionalFields> {
+        Some(&mut self.record.optional)
+    }
 }
 
 impl RegisterRecord for MoveVote {

@@ -48,6 +48,18 @@ pub struct MoveRecord {
     pub is_suspended: bool,
     pub set_request: SetRequest,
     pub reserved_set: Option<ReservedSet>,
+    /// Only the register has these. A survey does not carry them.
+    #[serde(skip)]
+    pub optional: MoveFields,
+}
+
+barrow_types::optional_fields! {
+    #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+    pub struct MoveFields {
+        /// The disks without a member that an operator has drained while they did not answer, and that
+        /// have not answered since. Their copies of drains are given up.
+        1 => pub abandoned_disks: BTreeSet<DiskId>,
+    }
 }
 
 impl MoveRecord {
@@ -85,6 +97,12 @@ impl MoveRecord {
             let role = Role { set: reserved.set, member, epoch: 0 };
             self.membership.add_move(role, disk, disk, MoveCause::NewSet);
         }
+    }
+
+    /// Returns whether an operator has given up all files of `disk`, which has got no member since.
+    pub fn is_abandoned(&self, disk: DiskId) -> bool {
+        self.optional.abandoned_disks.contains(&disk)
+            && self.membership.find_disk_move(disk).is_none_or(|entry| entry.target != disk)
     }
 
     /// Returns whether a drain or a new set has reserved `disk`.

@@ -9,6 +9,7 @@ mod moves;
 mod objects;
 mod uploads;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use barrow_disk_types::{DiskState, Space};
@@ -138,6 +139,8 @@ pub struct NodeStatus {
     /// The sections that differed at the last reload, and that only a restart applies.
     pub pending_restart_sections: Vec<String>,
     pub delivery_failures: Vec<DeliveryFailure>,
+    /// Why the node's last pass as the mover has left a member in place, by the id of its disk.
+    pub move_obstacles: BTreeMap<String, Obstacle>,
     /// The background work that belongs to no disk.
     pub workers: Vec<WorkerStatus>,
 }
@@ -179,6 +182,12 @@ pub struct DiskStatus {
     /// whose read has failed, or whether its scrub cannot advance or it has a `watch_error`.
     #[serde(default)]
     pub is_unchecked: bool,
+    /// Whether `watch_error` is the only cause of `is_unchecked`.
+    #[serde(default)]
+    pub is_only_unwatched: bool,
+    /// Whether the disk's node answers, but does not know that the disk has a member.
+    #[serde(default)]
+    pub is_unknown_to_node: bool,
     /// Why the disk would not notice at once if another program removed some of its files.
     pub watch_error: Option<String>,
     /// Whether only an inventory pass finds a file that another program removes from a small object.
@@ -226,6 +235,8 @@ impl DiskStatus {
             lagging_registers: 0,
             is_behind: false,
             is_unchecked: false,
+            is_only_unwatched: false,
+            is_unknown_to_node: false,
             watch_error: None,
             has_unwatched_small_objects: false,
             is_retired: false,

@@ -52,8 +52,10 @@ pub struct CopyProgress {
     /// Whether the target lacks only what the source has stored during the last pass, and further
     /// passes would not reduce that.
     pub is_finished: bool,
-    /// Whether the last pass has ended with a timeout, and no shard has been copied since.
+    /// Whether the last pass has ended with a timeout or a failed connection, and no shard has been copied since.
     pub has_timed_out: bool,
+    /// Whether the last pass has ended for lack of space, and no shard has been copied since.
+    pub is_target_full: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub struct MoveStatus {
     pub departures: Vec<Departure>,
     /// The moved members with whose node or rack their set now loses more disks than planned.
     pub concentrated_disks: Vec<String>,
+    /// The nodes for some of whose members no ready spare would fit, if the cluster has spares.
+    pub uncovered_nodes: Vec<String>,
     /// The sets that `barrow admin create-sets` has asked for, and that take no keys yet.
     pub pending_set_count: usize,
     /// Why not all of those can be formed.
@@ -122,7 +126,9 @@ pub enum Obstacle {
     SeveralSilentNodes,
     #[error("fewer than 8 other disks of its set work, so a spare could not catch up")]
     TooFewPeers,
-    #[error("it still serves reads, and fewer than 9 other disks of its set work")]
+    #[error(
+        "it still serves reads, and its set or some object or part has fewer than 9 other disks"
+    )]
     SourceNeeded,
     #[error("a new disk of its set must first copy the set's records")]
     BlankPeer,
@@ -140,6 +146,12 @@ pub enum Obstacle {
     SparesTooClose,
     #[error("the last spares are kept for failed disks, and for sets that lack two members")]
     SparesReserved,
+    #[error("an earlier move of its set must finish first")]
+    EarlierMove,
+    #[error("its target cannot take it, and is replaced after repair.spare_delay")]
+    TargetUnusable,
+    #[error("its target is full, and no ready spare has room for its data")]
+    TargetFull,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +163,8 @@ pub struct DrainStatus {
     pub copy: CopyProgress,
     /// Why the copy does not advance.
     pub error: Option<String>,
+    /// Why the mover has neither committed the move nor replaced its target.
+    pub obstacle: Option<Obstacle>,
 }
 
 /// A committed move, as seen from the disk that it has left.

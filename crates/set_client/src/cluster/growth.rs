@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use barrow_placement::{ClusterMap, Expansion, ExpansionNumber};
@@ -184,6 +185,7 @@ impl Cluster {
             view.forming_set = None;
         }
         tracing::info!(epoch = map.epoch, set_count = view.sets.len(), "adopted a later map");
+        self.resources.node_count.fetch_max(map.list_nodes().len(), Ordering::Relaxed);
         view.map = Arc::new(map);
         view.expansions.push(record.clone());
         self.replace_retired_clients(view);

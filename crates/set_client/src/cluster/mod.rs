@@ -10,6 +10,7 @@ mod shared_read;
 mod upgrade;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use barrow_config::StoreConfig;
 use barrow_placement::ClusterMap;
@@ -73,6 +74,7 @@ impl Cluster {
         let versions = transport.get_versions();
         let nodes = NodeClient { local_node: node, transport, liveness: Arc::default() };
         let resources = Arc::new(Resources::new(&config));
+        resources.node_count.store(map.list_nodes().len(), Ordering::Relaxed);
         let config = Arc::new(config);
         let membership = Arc::<Membership>::default();
         let create_client = |id| {

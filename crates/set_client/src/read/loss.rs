@@ -116,11 +116,12 @@ impl SetClient {
         let (mut worst, mut damaged_parts) = (Availability::Readable, Vec::new());
         for part in manifest.parts.iter().filter(|part| part.size > 0) {
             let corrupt = select_members(&|it| it.corrupt.binary_search(part).is_ok());
-            let FormerShards { readable, possible } = old_files.find_shards(part, silent);
+            let (FormerShards { readable, possible }, damaged) =
+                old_files.find_undamaged_shards(self, part, silent);
             // A member that has discarded its shard does not serve that of a former disk.
             let holders = select_members(&|it| it.committed.binary_search(part).is_ok())
                 | (readable - corrupt);
-            let unknown = possible | readable;
+            let (unknown, corrupt) = (possible | readable | (damaged & corrupt), corrupt | damaged);
             match Availability::from_members(holders, corrupt | unknown) {
                 Availability::Unavailable if !corrupt.is_empty() => {
                     damaged_parts.push((part, holders, corrupt - holders, unknown));

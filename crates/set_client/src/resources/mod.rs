@@ -10,6 +10,7 @@ pub(crate) mod rebuild_budget;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use barrow_config::StoreConfig;
@@ -40,6 +41,8 @@ pub struct Resources {
     pub(crate) address_refusals: watch::Sender<NodeId>,
     /// The latest durable value that this node has seen.
     pub(crate) move_record: Mutex<Option<Arc<MoveRecord>>>,
+    /// That of the largest map that this node knows.
+    pub(crate) node_count: AtomicUsize,
     pub emptied_keys: EmptiedKeys,
     pub new_queues: NewQueues,
     pub locks: ProposerLocks,
@@ -72,6 +75,7 @@ impl Resources {
             pending_sets: Mutex::default(),
             address_refusals: watch::Sender::new(NodeId(0)),
             move_record: Mutex::default(),
+            node_count: AtomicUsize::default(),
             emptied_keys: EmptiedKeys::default(),
             new_queues: NewQueues::default(),
             locks: ProposerLocks::default(),

@@ -1,5 +1,6 @@
 //! What counts as lost, and what may be deleted or removed, while shards are on disks without a member.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use barrow_protocol::reports::Availability;
 use barrow_set_client::PartCheck;
 use barrow_types::{DiskId, MemberIndex, NodeId, READ_QUORUM, SetId, UploadRef};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::moves::wait_until_healthy;
 use super::status::Upload;
@@ -27,17 +28,17 @@ use crate::operations::upload::{list_parts, upload_master};
 use crate::slow_refills::{pause_repair, store_open_upload, wait_until_caught_up};
 use crate::wait::wait_until;
 use crate::workload::Workload;
-use crate::world::{Snapshot, World};
+use crate::world::{DamageKind, Snapshot, World};
 
 const SPARE_DELAY: Duration = Duration::from_secs(5);
 /// Longer than any periodic search or survey.
 const SETTLING_TIME: Duration = Duration::from_secs(30);
 
-fn get_administration(world: &World) -> Arc<Administration> {
+pub(super) fn get_administration(world: &World) -> Arc<Administration> {
     world.get_endpoint(NodeId(0)).node.administration.clone()
 }
 
-async fn store_master<'a>(workload: &'a Workload<'_>) -> Result<StoredObject<'a>> {
+pub(super) async fn store_master<'a>(workload: &'a Workload<'_>) -> Result<StoredObject<'a>> {
     workload.world.enable_spares(SPARE_DELAY);
     wait_until_healthy(workload).await?;
     ensure!(upload_master(workload, &workload.keys[0]).await?, "the upload failed");
@@ -67,7 +68,7 @@ async fn replace_drives(
     Ok(())
 }
 
-async fn drain_disk(world: &World, disk: DiskId) -> Result<()> {
+pub(super) async fn drain_disk(world: &World, disk: DiskId) -> Result<()> {
     let selection = DrainSelection { disks: vec![disk], nodes: Vec::new() };
     Ok(get_administration(world).start_drains(&selection).await?)
 }
@@ -243,6 +244,88 @@ fn delete_lost_keeps_what_salvage_can_restore_from_a_vacated_survivor() -> Resul
     })
 }
 
+/// Resets the set during a drain, so that its target and 7 survivors have the master. Returns the target.
+async fn interrupt_drain(world: &World) -> Result<DiskId> {
+    let set = &world.sets[0];
+    // The commit needs 9 other disks.
+    (0..3).for_each(|member| set.drives[member].change_faults(|faults| faults.is_dead = true));
+    get_administration(world).suspend_moves(true).await?;
+    sleep(SETTLING_TIME).await;
+    drain_disk(world, set.disks[4]).await?;
+    sleep(SETTLING_TIME).await;
+    let record = get_administration(world).cluster.get_known_move_record();
+    let target = record.context("no record is known")?.drains[&set.disks[4]].target;
+    for member in 0..5 {
+        set.replace_files(member, Snapshot::new_empty());
+        set.drives[member].change_faults(|faults| faults.is_dead = false);
+    }
+    reset_set(world).await.map(|()| target)
+}
+
+#[test]
+fn silent_copy_of_an_interrupted_drain_counts_until_a_drain_gives_it_up() -> Result<()> {
+    [false, true].into_iter().try_for_each(|is_stalled| {
+        run_test(10, ONE_SET, async |workload| {
+            let (world, object) = (workload.world, store_master(workload).await?);
+            let target = interrupt_drain(world).await?;
+            let set_fault = async |is_silent: bool| {
+                let end = (is_silent && is_stalled).then(|| Instant::now() + 5 * SETTLING_TIME);
+                world.drives[&target].change_faults(|faults| {
+                    (faults.is_dead, faults.stalled_until) = (is_silent && !is_stalled, end);
+                });
+                sleep(if is_silent { SETTLING_TIME } else { 6 * SETTLING_TIME }).await;
+            };
+            let check_erasure = async || {
+                get_administration(world).check_erasure(SetId(0), |_, _| ready(false)).await
+            };
+            let name = world.parameters.map.get_disk_name(target);
+            let expected = LostObjectDeletion::SilentOldDisks(vec![name.clone()]);
+            ensure!(read_availability(workload).await? == Availability::Lost);
+            // The second round shows that a disk is no longer given up once it has answered.
+            for is_last in [false, true] {
+                set_fault(true).await;
+                let deletion = delete_lost(world, &object).await?;
+                ensure!(deletion == expected, "{deletion:?}");
+                ensure!(check_erasure().await.is_err_and(|it| it.to_string().contains(&name)));
+                drain_disk(world, target).await?;
+                check_erasure().await?;
+                if !is_last {
+                    set_fault(false).await;
+                    let deletion = delete_lost(world, &object).await?;
+                    ensure!(matches!(deletion, LostObjectDeletion::Salvageable(_)), "{deletion:?}");
+                }
+            }
+            ensure!(delete_lost(world, &object).await? == LostObjectDeletion::Deleted);
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn object_whose_eighth_shard_is_damaged_on_a_vacated_disk_is_not_readable() -> Result<()> {
+    let cases = [
+        (DamageKind::FlippedBit, Availability::Lost),
+        (DamageKind::BadSector, Availability::Unavailable),
+    ];
+    cases.into_iter().try_for_each(|(kind, expected)| {
+        run_test(11, ONE_SET, async |workload| {
+            let (world, _) = (workload.world, store_master(workload).await?);
+            let rule = pause_repair(world);
+            let source = force_takeover(world, 7).await?;
+            replace_drives(world, 1..5).await?;
+            let drive = &world.drives[&source];
+            let paths = drive.list_files().into_keys().filter(|path| path.ends_with(".shard"));
+            paths.for_each(|path| drive.damage_byte(&path, kind, |_| 0));
+            world.start_node(source.node);
+            world.network.rules.remove_rule(rule);
+            sleep(4 * SETTLING_TIME).await;
+            let availability = read_availability(workload).await?;
+            ensure!(availability == expected, "{kind:?}: {availability:?}");
+            Ok(())
+        })
+    })
+}
+
 #[test]
 fn nothing_is_lost_while_hints_can_restore_it() -> Result<()> {
     run_test(9, ONE_SET, async |workload| {
@@ -265,6 +348,10 @@ fn nothing_is_lost_while_hints_can_restore_it() -> Result<()> {
         pause_repair(world);
         absent.iter().for_each(|&member| world.start_node(set.get_node(member)));
         replace_drives(world, replaced).await?;
+        let deletion = get_administration(world).delete_lost_object(&key.name, *published).await?;
+        ensure!(deletion == LostObjectDeletion::Unproven, "before any offer: {deletion:?}");
+        let listing = gateway.list_parts(&key.name, *open).await;
+        ensure!(!listing.is_ok_and(|it| it.parts.is_empty()), "ListParts omits the unoffered part");
         let hint_sent = Arc::new(Notify::new());
         let sender = hint_sent.clone();
         delay_calls(world, move |_, call| {

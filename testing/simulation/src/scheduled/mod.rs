@@ -21,6 +21,7 @@ mod interrupted_repair;
 mod late_copies;
 mod late_members;
 mod listing;
+mod move_obstacles;
 mod move_steps;
 mod moves;
 mod part_calls;

@@ -163,6 +163,11 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
     let fullness = format_fullness(disk.available_bytes, disk.total_bytes);
     let used_fraction = compute_used_fraction(disk.available_bytes, disk.total_bytes);
     let (severity, condition, cause, next_step) = match disk.state {
+        DiskState::Failed if disk.is_unknown_to_node => {
+            let next_step = "Keep the disk. If this stays so, copy the current configuration file to \
+                             its node, and restart that.";
+            (Warning, "unconfigured", String::new(), next_step)
+        }
         DiskState::Failed if is_access_denied(disk) => {
             let next_step = "Make the user of the barrow service the owner of this path.";
             (Warning, &*state, String::new(), next_step)
@@ -201,6 +206,11 @@ fn find_disk_problem(disk: &DiskStatus, set: Option<&SetStatus>) -> Option<Probl
         }
         DiskState::Opening => {
             (Notice, &*state, "its node is reading its metadata".into(), "None yet.")
+        }
+        DiskState::Blank | DiskState::CatchingUp if disk.is_full && disk.error.is_some() => {
+            let next_step = "It has no space for its set's metadata. Remove other programs' files, or \
+                             replace the disk with a larger one.";
+            (Warning, "full", String::new(), choose_advice(set, next_step))
         }
         DiskState::Blank | DiskState::CatchingUp => {
             let next_step = "None, unless its set has too few disks. A new cluster needs \
@@ -274,6 +284,14 @@ mod tests {
     use rustix::io::Errno;
 
     use super::*;
+
+    #[test]
+    fn disk_that_its_node_does_not_know_needs_no_replacement() {
+        let failed = DiskStatus::new("node0/spare0", SetId(0), DiskState::Failed, None);
+        let disk = DiskStatus { is_unknown_to_node: true, ..failed };
+        let problem = find_disk_problem(&disk, Some(&SetStatus::default())).unwrap();
+        assert!(problem.next_step.contains("the current configuration file"));
+    }
 
     #[test]
     fn disk_that_denies_access_needs_no_replacement() {

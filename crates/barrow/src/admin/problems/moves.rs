@@ -3,17 +3,20 @@
 use std::time::Duration;
 
 use barrow_protocol::reports::{
-    ClusterStatus, Departure, MoveStatus, NodeStatus, Obstacle, SpareState, SpareStatus, Takeover,
+    ClusterStatus, Departure, DrainStatus, MoveStatus, NodeStatus, Obstacle, SpareState,
+    SpareStatus, Takeover,
 };
 use barrow_types::MoveCause;
 
-use super::Problem;
 use super::Severity::{Notice, Warning};
+use super::{Problem, Severity};
 use crate::admin::drain::{describe_drain, is_disk_selected, is_replaced};
 
 const RESUME: &str = "Run `barrow admin resume-spares` once the planned work has ended.";
 const REPLACE_SPARE: &str =
     "Replace the disk, and mount an empty file system at this path. It then becomes a spare.";
+const RESTORE_DRAIN: &str =
+    "Bring back the disk and its target, or `barrow admin drain --cancel` it.";
 const ADD_SPARES: &str = "Replace the failed disks, which then become spares, or add spares; see \
                           \"Spares\" in the runbook.";
 
@@ -24,16 +27,8 @@ pub fn list_move_problems(cluster: &ClusterStatus) -> Vec<Problem> {
     if moves.spare_count > 0 {
         problems.extend(moves.takeovers.iter().filter_map(|entry| describe_takeover(moves, entry)));
     }
-    problems.extend(moves.drains.iter().map(|drain| {
-        let (severity, next_step) = match drain.error {
-            Some(_) => (
-                Warning,
-                "Bring back the disk and its target, or `barrow admin drain --cancel` it.",
-            ),
-            None => (Notice, "None. The drain finishes by itself."),
-        };
-        Problem::new(severity, &drain.disk, "draining", describe_drain(drain), next_step)
-    }));
+    problems.extend(describe_coverage(moves));
+    problems.extend(moves.drains.iter().map(describe_drain_problem));
     problems.extend(moves.concentrated_disks.iter().map(|disk| {
         let cause = "the loss of its node or rack now costs its set more disks than planned";
         let next_step = "None. Its member moves again once another node or rack has a spare.";
@@ -85,6 +80,19 @@ fn find_supply_problem(moves: &MoveStatus) -> Option<Problem> {
     })
 }
 
+fn describe_coverage(moves: &MoveStatus) -> Option<Problem> {
+    let (first, others) = moves.uncovered_nodes.split_first()?;
+    let cause = match others.len() {
+        0 => format!("if {first} died, some of its members would get none"),
+        count => format!(
+            "if {first} or one of {count} other nodes died, some of its members would get none"
+        ),
+    };
+    let next_step =
+        "Add spares, above all in the racks of those nodes; see \"Spares\" in the runbook.";
+    Some(Problem::new(Notice, "spares", "too few", cause, next_step))
+}
+
 fn describe_set_creation(moves: &MoveStatus) -> Option<Problem> {
     let progress = format!("{} more will be formed from spares", moves.pending_set_count);
     (moves.pending_set_count > 0).then(|| match &moves.set_obstacle {
@@ -107,18 +115,35 @@ fn describe_takeover(moves: &MoveStatus, takeover: &Takeover) -> Option<Problem>
             "None. Before planned work that takes longer, run `barrow admin suspend-spares`.";
         return Some(Problem::new(Notice, disk, "spare pending", cause, next_step));
     };
+    let (severity, next_step) = get_advice(*obstacle);
+    let condition = if severity == Notice { "spare pending" } else { "no takeover" };
+    let problem = Problem::new(severity, disk, condition, obstacle.to_string(), next_step);
+    (*obstacle != Obstacle::Suspended).then_some(problem)
+}
+
+fn describe_drain_problem(drain: &DrainStatus) -> Problem {
+    let (severity, next_step) = match (drain.obstacle, &drain.error) {
+        (Some(obstacle), _) => get_advice(obstacle),
+        (None, Some(_)) => (Warning, RESTORE_DRAIN),
+        (None, None) => (Notice, "None. The drain finishes by itself."),
+    };
+    Problem::new(severity, &drain.disk, "draining", describe_drain(drain), next_step)
+}
+
+fn get_advice(obstacle: Obstacle) -> (Severity, &'static str) {
     let next_step = match obstacle {
-        Obstacle::Suspended => return None,
-        Obstacle::BlankPeer => {
-            let next_step = "None. The members of a set move one at a time.";
-            let cause = obstacle.to_string();
-            return Some(Problem::new(Notice, disk, "spare pending", cause, next_step));
+        Obstacle::BlankPeer | Obstacle::EarlierMove => {
+            return (Notice, "None. The members of a set move one at a time.");
         }
+        Obstacle::Suspended => RESUME,
         Obstacle::SeveralSilentNodes => {
             "Bring back the nodes. If one is lost, `barrow admin drain NODE` moves its members."
         }
-        Obstacle::TooFewPeers | Obstacle::SourceNeeded | Obstacle::NoDecidingSet => {
+        Obstacle::TooFewPeers | Obstacle::NoDecidingSet => {
             "Bring back the other disks, or replace the dead ones in their bays."
+        }
+        Obstacle::SourceNeeded => {
+            "Bring back the other disks, or replace the dead ones in their bays, and wait for repair."
         }
         Obstacle::PartsNeeded => {
             "Bring back the disk, or abort the uploads that `barrow admin at-risk` lists."
@@ -127,8 +152,12 @@ fn describe_takeover(moves: &MoveStatus, takeover: &Takeover) -> Option<Problem>
         | Obstacle::SparesTooSmall
         | Obstacle::SparesTooClose
         | Obstacle::SparesReserved => ADD_SPARES,
+        Obstacle::TargetUnusable => RESTORE_DRAIN,
+        Obstacle::TargetFull => {
+            "Add a larger spare, delete objects of its set, or `barrow admin drain --cancel` it."
+        }
     };
-    Some(Problem::new(Warning, disk, "no takeover", obstacle.to_string(), next_step))
+    (Warning, next_step)
 }
 
 fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Problem> {
@@ -154,7 +183,7 @@ fn find_spare_problem(cluster: &ClusterStatus, spare: &SpareStatus) -> Option<Pr
                                      this path becomes a spare.";
                     (Warning, "vacated", cause, next_step)
                 }
-                MoveCause::Drain | MoveCause::Abandonment => {
+                MoveCause::Drain | MoveCause::Abandonment | MoveCause::Reuse => {
                     let next_step =
                         "Remove the disk. An empty file system at this path becomes a spare.";
                     (Notice, "drained", cause, next_step)

@@ -223,7 +223,13 @@ async fn drained_survivor_of_a_reset_is_not_released() -> Result<()> {
     let output = cluster.try_command(&["admin", "drain", "node7/disk0", "--wait"]).await?;
     let error = String::from_utf8(output.stderr)?;
     assert!(error.contains("keep node7/disk0: it has data from before the reset"), "{error}");
-    cluster.run_command(&["admin", "drain", "node2/disk0", "--wait"]).await.map(drop)
+    cluster.run_command(&["admin", "drain", "node2/disk0", "--wait"]).await?;
+
+    cluster.set_fault("node7/disk0", "--error-rate 1").await?;
+    let command = ["admin", "drain", "node7/disk0", "--wait"];
+    let error = String::from_utf8(cluster.try_command(&command).await?.stderr)?;
+    assert!(error.contains("keep node7/disk0: it does not answer"), "{error}");
+    Ok(())
 }
 
 #[tokio::test]
@@ -233,4 +239,25 @@ async fn drain_of_a_spare_is_refused() -> Result<()> {
     let error = String::from_utf8(output.stderr)?;
     assert!(error.contains("node5/spare0 has no member, but can get one"), "{error}");
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn drain_ends_although_no_disk_is_watched() -> Result<()> {
+    let (mut cluster, _) =
+        start_with_masters(configure_drains().with_nodes(3).with_disks_per_node(4)).await?;
+    cluster.kill_nodes(0..3).await?;
+    let script = r#"echo 1 > /proc/sys/user/max_inotify_watches; exec "$@""#;
+    for node in &mut cluster.nodes {
+        let prefix = ["unshare", "--map-root-user", "sh", "-ec", script, "sh"];
+        node.command.splice(..0, prefix.map(str::to_owned));
+    }
+    cluster.start_nodes(0..3).await?;
+    wait_for_status(&cluster, "all disks are unwatched", |status| {
+        let conditions = list_entries(&status["problems"], "condition");
+        conditions.iter().filter(|&&condition| condition == "unwatched").count() == 12
+    })
+    .await?;
+    cluster.run_command(&["admin", "drain", "node0/disk0", "--wait"]).await?;
+    verify_masters(&cluster).await
 }

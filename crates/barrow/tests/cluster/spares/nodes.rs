@@ -1,5 +1,6 @@
 //! `barrow cluster expand --as-spares` and `barrow cluster remove-node`.
 
+use barrow_config::Config;
 use serde_json::json;
 
 use super::*;
@@ -112,6 +113,7 @@ async fn existing_node_gets_further_spares() -> Result<()> {
     let (cluster, _) = start_cluster_with(configure_cluster()).await?;
     let command = ["cluster", "expand", "--hosts=node{3..4}", "--disks=extra", "--as-spares"];
     assert!(cluster.run_command(&command).await?.contains("Added 2 spares"));
+    assert_eq!(Config::load_file(&cluster.config_path)?.cluster.kept_spares, 2);
     std::fs::create_dir(cluster.nodes[3].disks[0].path.with_file_name("extra"))?;
     cluster.kill_node(3).await?;
     cluster.start_node(3).await?;
@@ -119,4 +121,18 @@ async fn existing_node_gets_further_spares() -> Result<()> {
         find_spare_state(status, "node3/spare0") == Some("ready")
     })
     .await
+}
+
+#[tokio::test]
+async fn status_says_when_the_spares_cannot_take_the_members_of_a_node() -> Result<()> {
+    let builder = configure_spares().with_nodes(4).with_disks_per_node(3);
+    let (cluster, _) = start_with_masters(builder).await?;
+    // Every other node has 3 disks of the set already.
+    let status = cluster.get_status().await?;
+    assert_eq!(status["moves"]["uncovered_nodes"], json!(["node0", "node1", "node2", "node3"]));
+    assert!(list_entries(&status["problems"], "condition").contains(&"too few"), "{status:#}");
+    let output = cluster.try_command(&["cluster", "check"]).await?;
+    let warnings = String::from_utf8(output.stderr)?;
+    assert!(warnings.contains("cannot take all members of 4 of the nodes"), "{warnings}");
+    Ok(())
 }

@@ -226,13 +226,16 @@ fn sets_move_in_parallel_and_a_member_that_waits_keeps_its_spare() {
 }
 
 #[test]
-fn full_disk_gets_a_spare_only_if_it_hangs() {
+fn full_disk_gets_a_spare_only_if_it_hangs_or_returns_errors() {
     let mut fixture = Fixture::new(12, 1, None);
     let disk = &mut fixture.nodes[5].disks[0];
     (disk.is_full, disk.error) = (true, Some("the disk is full".into()));
     assert_eq!(fixture.list_targets(), []);
-    fixture.nodes[5].disks[0].is_stalled = true;
-    assert_eq!(fixture.list_targets(), [Ok("node5/spare0".into())]);
+    for is_stalled in [true, false] {
+        let disk = &mut fixture.nodes[5].disks[0];
+        (disk.is_stalled, disk.has_recent_errors) = (is_stalled, !is_stalled);
+        assert_eq!(fixture.list_targets(), [Ok("node5/spare0".into())]);
+    }
 }
 
 #[test]

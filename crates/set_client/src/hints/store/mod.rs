@@ -284,6 +284,11 @@ impl HintStore {
         self.0.lock().is_draining = true;
     }
 
+    /// Returns whether `recipient` has a hint of `upload` here, even one that is not offered.
+    pub fn has_hint(&self, recipient: Recipient, upload: UploadRef) -> bool {
+        self.0.lock().queues.get(&recipient).is_some_and(|queue| queue.has_upload(upload))
+    }
+
     /// Returns the members that are offered hints, each with the size of those.
     pub fn list_backlogs(&self) -> Vec<(Recipient, u64)> {
         let state = self.0.lock();

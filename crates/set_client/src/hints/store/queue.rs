@@ -69,6 +69,10 @@ impl HintQueue {
         Instant::now() < self.suspended_until
     }
 
+    pub fn has_upload(&self, upload: UploadRef) -> bool {
+        self.uploads.contains_key(&self.build_key(upload))
+    }
+
     pub fn has_waiting_hint(&self) -> bool {
         self.waiting_count > 0
     }

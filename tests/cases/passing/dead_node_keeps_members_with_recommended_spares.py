@@ -1,7 +1,7 @@
-"""With 4 racks and the spares that the runbook recommends, most members of a dead node get no spare.
+"""With 4 racks and the spares that the runbook recommends, every member of a dead node must get a spare.
 
-Each node has 8 disks, and the cluster has 12 spares, one on each node: half more than one node has disks, where the
-runbook asks for an eighth more. The control run has the same nodes and spares without racks.
+Each node has 8 disks and 5 spares, so the other 2 nodes of its rack have an eighth more spares than it has disks. The
+control run has no racks, and one spare on each node.
 """
 
 import time
@@ -10,7 +10,7 @@ from harness import MIB, finish_case
 from spare_cluster import RackCluster, SpareCluster, parse_arguments
 
 arguments = parse_arguments(__doc__)
-layout = {"node_count": 12, "disks_per_node": 8, "spares_per_node": 1}
+layout = {"node_count": 12, "disks_per_node": 8, "spares_per_node": 1 if arguments.control else 5}
 cluster = (
     SpareCluster(arguments.program, **layout)
     if arguments.control
