@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use barrow_disk::ServiceRate;
-use barrow_protocol::reports::{DiskStatus, SCRUB_WORKER, ScrubStatus};
+use barrow_protocol::reports::{DiskStatus, RepairStatus, SCRUB_WORKER, ScrubStatus};
 use barrow_replica::{CATCH_UP_WORKER, ClosedDisk, DiskSlot, OpenMember, Replica};
 use futures::FutureExt;
 use futures::future::RemoteHandle;
@@ -62,6 +62,7 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
     let is_checking = !replica.repair_queue.has_finished_pass()
         || replica.workers.find_status(SCRUB_WORKER).is_some_and(|it| it.has_problem())
         || replica.disk.wait_until_failed_reads_checked().now_or_never().is_none();
+    let hint_count = replica.hint_offers.lock().count_hints();
     DiskStatus {
         error: replica
             .disk
@@ -82,14 +83,25 @@ fn describe_open_disk(replica: &MaintainedReplica) -> DiskStatus {
         total_bytes: report.space.total_bytes,
         available_bytes: report.space.available_bytes,
         backlog_bytes: report.load.backlog_bytes,
-        hint_count: replica.hint_offers.lock().count_hints(),
+        hint_count,
         write_bytes_per_second: report.load.write_rate.map(get_value),
         read_bytes_per_second: report.load.read_rate.map(get_value),
-        repair: replica.repair_queue.get_status(report.get_usable_space().total_bytes),
+        repair: get_repair_status(replica, report.get_usable_space().total_bytes),
         scrub: ScrubStatus {
             corrupt_shards: replica.disk.get_corrupt_shard_count(),
             ..replica.scrubber.get_status()
         },
         ..DiskStatus::new(replica.get_name(), replica.set.id, report.state, None)
     }
+}
+
+fn get_repair_status(replica: &MaintainedReplica, capacity_bytes: u64) -> RepairStatus {
+    let hint_bytes = replica.hint_offers.lock().count_hint_bytes();
+    let status = RepairStatus {
+        hint_bytes,
+        rebuild_bytes_per_second: replica.rebuild_rate.compute_bytes_per_second(),
+        hint_bytes_per_second: replica.hint_rate.compute_bytes_per_second(),
+        ..replica.repair_queue.get_status(capacity_bytes)
+    };
+    status.with_estimate()
 }

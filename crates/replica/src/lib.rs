@@ -10,6 +10,7 @@
 //! | `write`, `rebuild`, `manifests` | Store a client's shard, a rebuilt shard and a manifest |
 //! | `shard_copy` | Copies a shard from the disk that had the member before a move |
 //! | `hints` | Paces and stores the shards that gateways have kept for this disk |
+//! | `busy_rate` | Measures how fast the disk gets rebuilt shards and hints |
 //! | `registers`, `reads`, `index_scan`, `records` | Vote, and serve shards and the index |
 //! | `proposer_queues` | Orders the proposers of a contended register |
 //! | `checks`, `monitor` | Verify files, and compare the disk's speed with its peers' |
@@ -17,6 +18,7 @@
 //! | `deletion` | Deletes the files that a committed record has released |
 
 mod active_uploads;
+mod busy_rate;
 mod catch_up;
 mod checks;
 mod claims;

@@ -8,10 +8,12 @@ use barrow_erasure::PartLayout;
 use barrow_protocol::envelope::DiskOutcome;
 use barrow_protocol::messages::{Claim, ClaimShard, LinkRetiredShard, WriteRebuiltShard};
 use barrow_rpc::Stream;
+use barrow_types::UploadRef;
 use barrow_types::encoding::encode_value;
 use bytes::Bytes;
 use tokio::time::timeout;
 
+use crate::busy_rate::BusyGuard;
 use crate::handler::{DiskHandler, StreamHandler};
 use crate::replica::Replica;
 
@@ -79,6 +81,7 @@ impl Replica {
         stream: &mut Stream,
     ) -> DiskResult<()> {
         let WriteRebuiltShard { upload, part, class } = call;
+        let work = self.rebuild_rate.start_work();
         let expected_length = PartLayout::new(part.size).get_shard_length();
         let purpose = match self.disk.get_part_inventory(upload, part.number).await {
             Ok(inventory) if inventory.corrupt.contains(&part) => ShardPurpose::Replacement,
@@ -101,9 +104,15 @@ impl Replica {
             writer.append(chunk).await?;
         }
         writer.stage(part.clone()).await?.commit().await?;
-        self.disk.record_rebuilt_shard(expected_length);
-        self.repair_listener.record_rebuilt_shard(upload, expected_length);
+        self.record_restored_shard(upload, expected_length, &work);
         Ok(())
+    }
+
+    /// Records the commit of a rebuilt or copied shard of `length` bytes.
+    pub(crate) fn record_restored_shard(&self, upload: UploadRef, length: u64, work: &BusyGuard) {
+        work.record_bytes(length);
+        self.disk.record_rebuilt_shard(length);
+        self.repair_listener.record_rebuilt_shard(upload, length);
     }
 }
 

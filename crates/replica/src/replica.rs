@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::active_uploads::ActiveUploads;
+use crate::busy_rate::BusyRate;
 use crate::former_disks::FormerDisks;
 use crate::hints::offers::HintOffers;
 use crate::proposer_queues::ProposerQueues;
@@ -57,6 +58,9 @@ pub struct Replica {
     pub incoming_shards: Mutex<BTreeMap<PartVersion, IncomingShard>>,
     pub claims: Claims,
     pub hint_offers: Mutex<HintOffers>,
+    pub hint_rate: BusyRate,
+    /// Includes backfill, and copies from former disks.
+    pub rebuild_rate: BusyRate,
     pub proposer_queues: ProposerQueues,
     pub read_limits: ReadLimits,
     /// Deletions that are waiting for a grace period or for leases.
@@ -90,6 +94,8 @@ impl Replica {
             incoming_shards: Mutex::default(),
             claims: Claims::default(),
             hint_offers: Mutex::default(),
+            hint_rate: BusyRate::default(),
+            rebuild_rate: BusyRate::default(),
             proposer_queues: ProposerQueues::default(),
             read_limits: ReadLimits::default(),
             pending_deletions: Mutex::default(),

@@ -196,10 +196,11 @@ impl Replica {
         part: PartInfo,
     ) -> bool {
         let length = PartLayout::new(part.size).get_shard_length();
+        let work = self.rebuild_rate.start_work();
         for source in sources {
             if self.get_copier().copy_shard(source, upload, part.clone()).await.is_ok() {
                 mark_rare_branch!("a moved member copies a shard from its former disk");
-                self.repair_listener.record_rebuilt_shard(upload, length);
+                self.record_restored_shard(upload, length, &work);
                 return true;
             }
         }

@@ -281,17 +281,15 @@ pub fn count_pending_uploads(status: &ClusterStatus) -> u64 {
 pub fn describe_repair(status: &ClusterStatus) -> String {
     let repair = &status.repair;
     let upload_count = count_pending_uploads(status);
-    if repair.pending_objects == 0 && upload_count > 0 {
-        return format!("{upload_count} uploads to check or restore");
+    let mut text = match (repair.pending_objects, upload_count) {
+        (0, 0) if repair.is_auditing => return "looking for missing shards".to_owned(),
+        (0, 0) => return "idle".to_owned(),
+        (0, _) => format!("{upload_count} uploads to check or restore"),
+        (holder_count, _) => format!("{holder_count} holders to restore"),
+    };
+    if repair.pending_objects > 0 || repair.pending_bytes > 0 {
+        text += &format!(", {}", format_bytes(repair.pending_bytes));
     }
-    if repair.pending_objects == 0 {
-        return if repair.is_auditing { "looking for missing shards" } else { "idle" }.to_owned();
-    }
-    let mut text = format!(
-        "{} holders to restore, {}",
-        repair.pending_objects,
-        format_bytes(repair.pending_bytes)
-    );
     if let Some(seconds) = repair.remaining_seconds {
         let remaining = humantime::format_duration(Duration::from_secs(seconds));
         text += &format!(" at {}/s, {remaining} remaining", format_bytes(repair.bytes_per_second));

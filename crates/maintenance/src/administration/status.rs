@@ -1,5 +1,6 @@
 //! The status of the whole cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -209,7 +210,7 @@ fn combine_statuses(
     health: Health,
     configuration: ConfigurationStatus,
     moves: MoveStatus,
-    nodes: Vec<NodeStatus>,
+    mut nodes: Vec<NodeStatus>,
     sets: Vec<SetStatus>,
 ) -> ClusterStatus {
     let histogram: HolderHistogram = std::array::from_fn(|count| {
@@ -218,7 +219,9 @@ fn combine_statuses(
     let upload_histogram: HolderHistogram = std::array::from_fn(|count| {
         sets.iter().map(|set| set.uploads.by_live_holders[count]).sum()
     });
-    let mut repair = combine_repair_statuses(nodes.iter().flat_map(|node| &node.disks));
+    add_upload_backlogs(&mut nodes, &sets);
+    let repairs = nodes.iter().flat_map(|node| &node.disks).map(|disk| disk.repair);
+    let mut repair = repairs.fold(RepairStatus::default(), RepairStatus::combine_disks);
     repair.is_auditing |= sets.iter().any(|set| set.has_pending_checks);
     ClusterStatus {
         health,
@@ -238,21 +241,13 @@ fn combine_statuses(
     }
 }
 
-/// Disks are repaired in parallel, so the slowest one determines the time that remains.
-fn combine_repair_statuses<'a>(disks: impl Iterator<Item = &'a DiskStatus>) -> RepairStatus {
-    let total =
-        disks.fold(RepairStatus::default(), |total, DiskStatus { repair, .. }| RepairStatus {
-            is_auditing: total.is_auditing || repair.is_auditing,
-            pending_objects: total.pending_objects + repair.pending_objects,
-            pending_bytes: total.pending_bytes + repair.pending_bytes,
-            repaired_bytes: total.repaired_bytes + repair.repaired_bytes,
-            bytes_per_second: total.bytes_per_second + repair.bytes_per_second,
-            is_blocked: total.is_blocked || repair.is_blocked,
-            remaining_seconds: total.remaining_seconds.max(repair.remaining_seconds),
-        });
-    RepairStatus {
-        remaining_seconds: total.remaining_seconds.filter(|_| !total.is_blocked),
-        ..total
+/// Adds the shards of open uploads to the backlog of each disk, which knows only those of objects.
+fn add_upload_backlogs(nodes: &mut [NodeStatus], sets: &[SetStatus]) {
+    let backlogs = sets.iter().flat_map(|set| set.disks.iter().zip(set.uploads.missing_bytes));
+    let backlogs = BTreeMap::from_iter(backlogs);
+    for DiskStatus { id, repair, .. } in nodes.iter_mut().flat_map(|node| &mut node.disks) {
+        repair.pending_bytes += backlogs.get(id).unwrap_or(&0);
+        *repair = repair.with_estimate();
     }
 }
 

@@ -171,6 +171,8 @@ impl<'a> ObjectRepair<'a> {
         else {
             return Ok(Outcome::Unfinished);
         };
+        // The wait for memory precedes the shard's stream, and may be most of the time.
+        let _work = replica.rebuild_rate.start_work();
         let own = MemberSet::from_iter([replica.member]);
         let holders = match self.shares_register {
             true => scan.lock().live - own,

@@ -37,8 +37,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const REPORTED_FAILURE_COUNT: u32 = 2;
 /// The most objects in a disk's damage record.
 pub(crate) const MAX_RECORDED_DAMAGE: usize = 4096;
-/// The repair rate is averaged over one to two of these.
-const RATE_WINDOW: Duration = Duration::from_secs(15);
 
 /// How thoroughly a register's object is compared with the disk's files.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -160,8 +158,6 @@ struct RepairQueueState {
     /// Those of `damaged` that neither the damage record nor a cleared checked flag covers yet.
     unrecorded: BTreeSet<RegisterId>,
     repaired_bytes: u64,
-    /// Two earlier values of `repaired_bytes`, the older one first.
-    rate_samples: Option<[(Instant, u64); 2]>,
 }
 
 impl RepairQueueState {
@@ -212,6 +208,8 @@ pub struct RepairQueue {
 }
 
 impl RepairQueue {
+    /// Returns the backlog, without rates.
+    ///
     /// `capacity_bytes` is the disk's total space for shards. Its free space would predict nothing,
     /// because a pending object may count in full although the disk has its shards.
     pub fn get_status(&self, capacity_bytes: u64) -> RepairStatus {
@@ -219,27 +217,16 @@ impl RepairQueue {
         let tasks = state.entries.values().filter_map(|entry| entry.task);
         let pending_objects = tasks.clone().count() as u64;
         let pending_bytes: u64 = tasks.map(|task| task.pending_bytes).sum();
-        let bytes_per_second = match state.rate_samples {
-            Some([(time, bytes), (newer, _)])
-                if pending_objects > 0 && newer.elapsed() < 2 * RATE_WINDOW =>
-            {
-                ((state.repaired_bytes - bytes) as f64 / time.elapsed().as_secs_f64().max(1.0))
-                    as u64
-            }
-            _ => 0,
-        };
         let is_blocked = pending_bytes > capacity_bytes
             || state.entries.values().any(|entry| entry.repair_error.is_some());
         RepairStatus {
             is_auditing: state.is_auditing(),
+            is_backlog_partial: state.is_backlog_partial,
             pending_objects,
             pending_bytes,
             repaired_bytes: state.repaired_bytes,
-            bytes_per_second,
             is_blocked,
-            remaining_seconds: pending_bytes
-                .checked_div(bytes_per_second)
-                .filter(|_| !is_blocked && !state.is_backlog_partial),
+            ..RepairStatus::default()
         }
     }
 
@@ -569,12 +556,6 @@ impl RepairListener for RepairQueue {
         let Some(Entry { task: Some(task), .. }) = entry else { return };
         task.pending_bytes = task.pending_bytes.saturating_sub(size);
         metrics::counter!("barrow_repair_written_bytes_total").increment(size);
-        let sample = (Instant::now(), state.repaired_bytes);
         state.repaired_bytes += size;
-        state.rate_samples = Some(match state.rate_samples {
-            Some([older, newer]) if newer.0.elapsed() < RATE_WINDOW => [older, newer],
-            Some([_, newer]) if newer.0.elapsed() < 2 * RATE_WINDOW => [newer, sample],
-            _ => [sample; 2],
-        });
     }
 }

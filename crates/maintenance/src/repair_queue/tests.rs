@@ -67,8 +67,12 @@ async fn repair_that_does_not_fit_has_no_remaining_time() {
     record_missing_holder(&queue, 1, false);
     let id = UploadId { number: 1, nonce: 0 };
     queue.record_rebuilt_shard(UploadRef { register: REGISTER, id }, 10);
-    assert_eq!(queue.get_status(90).remaining_seconds, Some(9));
-    let status = queue.get_status(89);
+    let get_status = |capacity_bytes| {
+        RepairStatus { rebuild_bytes_per_second: 10, ..queue.get_status(capacity_bytes) }
+            .with_estimate()
+    };
+    assert_eq!(get_status(90).remaining_seconds, Some(9));
+    let status = get_status(89);
     assert_eq!((status.is_blocked, status.remaining_seconds), (true, None));
 }
 

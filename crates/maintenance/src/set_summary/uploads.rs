@@ -22,6 +22,9 @@ pub(crate) fn summarize_uploads(mut uploads: Vec<UploadRedundancy>) -> UploadSta
             (live_holders + 1..=live_holders + unexamined_count).contains(&WRITE_QUORUM);
         status.unexamined_by_live_holders[live_holders] += u64::from(is_unknown);
         status.pending_count += u64::from(upload.is_pending && repair_error.is_none());
+        for (total, bytes) in status.missing_bytes.iter_mut().zip(upload.missing_bytes) {
+            *total += bytes;
+        }
         if live_holders + unexamined_count >= WRITE_QUORUM && repair_error.is_none() {
             continue;
         }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use barrow_protocol::reports::{LATE_THRESHOLD, describe_undecodable_part};
-use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, UploadRef, WRITE_QUORUM};
+use barrow_types::{MemberSet, ObjectKey, READ_QUORUM, SET_SIZE, UploadRef, WRITE_QUORUM};
 use tokio::time::Instant;
 
 use super::{Entry, Part, Tracker};
@@ -28,6 +28,8 @@ pub struct UploadRedundancy {
     pub is_lost: bool,
     /// Whether an examination is due, or a live member lacks a shard that can be rebuilt.
     pub is_pending: bool,
+    /// By member, the bytes of the overdue shards that a live one lacks and that can be rebuilt.
+    pub missing_bytes: [u64; SET_SIZE],
     pub repair_error: Option<String>,
 }
 
@@ -101,10 +103,16 @@ impl Tracker {
             };
             let live_holders = (parts.clone().map(count_holders).min())
                 .or((examined != live || live.len() < READ_QUORUM).then_some(examined.len()))?;
-            let is_repairable = entry.parts.iter().any(|part| {
-                (part.get_sources() & live).len() >= READ_QUORUM
-                    && !(examined - part.holders - part.pending).is_empty()
-            });
+            let (mut is_repairable, mut missing_bytes) = (false, [0; SET_SIZE]);
+            for part in
+                entry.parts.iter().filter(|it| (it.get_sources() & live).len() >= READ_QUORUM)
+            {
+                let lacking = examined - part.holders;
+                is_repairable |= !(lacking - part.pending).is_empty();
+                for member in lacking.iter().filter(|_| now >= part.overdue_at) {
+                    missing_bytes[member] += part.size / READ_QUORUM as u64;
+                }
+            }
             let is_lost = |part: &Part| {
                 (part.get_sources() | part.pending | part.silent_former | !examined).len()
                     < READ_QUORUM
@@ -116,6 +124,7 @@ impl Tracker {
                 unexamined_count: (live - trusted).len(),
                 is_lost: parts.clone().any(is_lost),
                 is_pending: is_repairable || entry.requested_at > entry.examined_at,
+                missing_bytes,
                 repair_error: entry.repair_error.clone(),
             };
             if let Some(part) =

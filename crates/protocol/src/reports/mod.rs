@@ -7,6 +7,7 @@ mod delivery;
 mod json;
 mod moves;
 mod objects;
+mod repair;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ pub use self::delivery::*;
 pub use self::json::*;
 pub use self::moves::*;
 pub use self::objects::*;
+pub use self::repair::*;
 pub use self::uploads::*;
 use crate::usage::BucketUsages;
 
@@ -272,25 +274,6 @@ impl DiskStatus {
     pub fn has_worker_problem(&self, name: &str) -> bool {
         self.workers.iter().any(|it| it.name == name && it.has_problem())
     }
-}
-
-/// The progress of repair onto one disk, or onto all open disks.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct RepairStatus {
-    /// Whether an inventory pass that may find more work is requested or running.
-    pub is_auditing: bool,
-    /// An object counts once for each disk that lacks it.
-    pub pending_objects: u64,
-    /// Shard bytes left to write. An object counts in full until its repair has started.
-    pub pending_bytes: u64,
-    /// Shard bytes written since the disk was opened.
-    pub repaired_bytes: u64,
-    pub bytes_per_second: u64,
-    /// Whether the repair cannot finish, because a disk lacks space or an object keeps failing.
-    pub is_blocked: bool,
-    /// `None` while nothing is being repaired, or the repair is blocked.
-    pub remaining_seconds: Option<u64>,
 }
 
 /// Counters start when the disk is opened.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use barrow_types::SET_SIZE;
 use serde::{Deserialize, Serialize};
 
 use super::{DegradedObject, HolderHistogram};
@@ -16,6 +17,8 @@ pub struct UploadStatus {
     pub unexamined_by_live_holders: HolderHistogram,
     /// Uploads with files to examine or shards to rebuild, unless their repair keeps failing.
     pub pending_count: u64,
+    /// By member, the bytes of the overdue shards that its live disk lacks and that can be rebuilt.
+    pub missing_bytes: [u64; SET_SIZE],
     /// Uploads that have fewer than 9 live holders, or whose repair keeps failing.
     pub problem_count: u64,
     /// The first of those.

@@ -73,6 +73,7 @@ impl Replica {
         length: u64,
         stream: &mut Stream,
     ) -> DiskResult<()> {
+        let work = self.hint_rate.start_work();
         let (meter, delay) = self.disk.announce_shard(length);
         // The disk writes its oldest shard first. A head start of one write delay passes the present
         // queue, but cannot starve it.
@@ -116,6 +117,7 @@ impl Replica {
         let (staged, ()) = meter.measure_wait(staging).await?;
         meter.measure_wait(staged.commit()).await?;
         meter.record_commit();
+        work.record_bytes(length);
         self.repair_listener.record_rebuilt_shard(upload, length);
         Ok(())
     }

@@ -294,6 +294,13 @@ impl HintOffers {
         uploads.map(|offered| offered.part_numbers.len()).sum()
     }
 
+    /// Returns the bytes of the hints that gateways offer or are sending.
+    pub fn count_hint_bytes(&mut self) -> u64 {
+        self.remove_expired_entries();
+        let waiting: HintAmount = self.queue.list_uploads().map(|(.., waiting)| waiting).sum();
+        waiting.bytes + self.count_started_bytes()
+    }
+
     fn remove_expired_entries(&mut self) {
         let now = Instant::now();
         let expired = self.offers.iter().filter(|(_, it)| now >= it.received_at + STALL_THRESHOLD);
