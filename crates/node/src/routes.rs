@@ -114,6 +114,7 @@ pub(crate) fn add_routes(router: &mut impl RouteTable) {
     router.add_disk_call::<Replica, DiscardWrongShard>();
     router.add_stream_call::<Replica, WriteRebuiltShard>();
     router.add_disk_call::<Replica, ClaimShard>();
+    router.add_disk_call::<Replica, RebuildShards>();
     router.add_disk_call::<MaintainedReplica, ListMissingHolders>();
     router.add_disk_call::<MaintainedReplica, ListSuspectedFiles>();
     router.add_disk_call::<MaintainedReplica, ReadCoordinatorState>();

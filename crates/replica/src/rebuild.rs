@@ -6,7 +6,9 @@ use std::time::Duration;
 use barrow_disk::{DiskError, DiskResult, IoClass, ShardPurpose};
 use barrow_erasure::PartLayout;
 use barrow_protocol::envelope::DiskOutcome;
-use barrow_protocol::messages::{Claim, ClaimShard, LinkRetiredShard, WriteRebuiltShard};
+use barrow_protocol::messages::{
+    Claim, ClaimShard, LinkRetiredShard, RebuildShards, RebuiltShards, WriteRebuiltShard,
+};
 use barrow_rpc::Stream;
 use barrow_types::UploadRef;
 use barrow_types::encoding::encode_value;
@@ -42,6 +44,15 @@ impl DiskHandler<ClaimShard> for Replica {
             return Ok(Claim::Granted);
         }
         Ok(self.copy_claimed_shard(upload, part).await)
+    }
+}
+
+impl DiskHandler<RebuildShards> for Replica {
+    async fn handle_call(
+        self: &Arc<Self>,
+        call: RebuildShards,
+    ) -> DiskResult<Option<RebuiltShards>> {
+        Ok(self.set.run_delegated_rebuild(call).await)
     }
 }
 

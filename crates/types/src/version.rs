@@ -47,6 +47,8 @@ impl Feature {
     pub const RELAYED_SURVEYS: Self = Self { first_version: 6 };
     /// The call `AttemptDelivery`.
     pub const DELEGATED_DELIVERY: Self = Self { first_version: 6 };
+    /// The call `RebuildShards`.
+    pub const DELEGATED_REBUILDS: Self = Self { first_version: 6 };
     /// The blank target of a move may copy the registers of its source.
     pub const SOURCE_AS_PEER: Self = Self { first_version: 6 };
 }

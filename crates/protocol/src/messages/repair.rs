@@ -190,3 +190,30 @@ impl DiskCall for ClaimShard {
     const METHOD: &str = "rebuild.claim_shard";
     type Reply = Claim;
 }
+
+/// Has the node of a member rebuild shards at the priority of repair. It needs `DELEGATED_REBUILDS`.
+#[derive(Serialize, Deserialize)]
+pub struct RebuildShards {
+    pub upload: UploadRef,
+    pub part: PartInfo,
+    pub sources: MemberSet,
+    pub targets: MemberSet,
+    /// Members that get their shard only if one of `targets` does.
+    pub optional_targets: MemberSet,
+}
+
+/// A target that is in neither field had its shard already.
+#[derive(Serialize, Deserialize)]
+pub struct RebuiltShards {
+    pub rebuilt: MemberSet,
+    /// Members whose shard someone else is writing.
+    pub busy: MemberSet,
+}
+
+impl DiskCall for RebuildShards {
+    const METHOD: &str = "rebuild.delegate";
+    /// It waits for memory, for the reads and for the commits. The caller notices a silent node sooner.
+    const TIMEOUT: Duration = Duration::from_mins(2);
+    /// `None` if the part could not be read, or the shard of a target could not be written.
+    type Reply = Option<RebuiltShards>;
+}

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::PartRebuild;
 use crate::client::SetClient;
 use crate::error::CallError;
+use crate::resources::rebuild_budget::SetReservation;
 use crate::retry::inherit_deadline;
 
 /// An optional target that takes longer to answer is left out.
@@ -75,14 +76,34 @@ impl SetClient {
         &self,
         rebuild: Rebuild<'_>,
     ) -> Result<RebuildOutcome, StoreError> {
-        let Rebuild { upload, part, sources, targets, optional_targets, class } = rebuild;
-        if targets.is_empty() {
+        if rebuild.targets.is_empty() {
             return Ok(RebuildOutcome::default());
         }
-        // A claim would expire during this wait.
+        let mut reservation = self.reserve_set_memory(&rebuild).await;
+        if !reservation.has_node_memory()
+            && let Some(delegate) = self.select_delegate(&rebuild)
+        {
+            drop(reservation);
+            if let Some(outcome) = self.delegate_rebuild(delegate, &rebuild).await {
+                return Ok(outcome);
+            }
+            reservation = self.reserve_set_memory(&rebuild).await;
+        }
+        self.rebuild_locally(rebuild, reservation).await
+    }
+
+    pub(super) async fn reserve_set_memory(&self, rebuild: &Rebuild<'_>) -> SetReservation {
         let budget = &self.resources.rebuild_budget;
-        let memory =
-            budget.reserve_memory(self.id, class, part.size, || self.choose_rebuild_window()).await;
+        budget.reserve_set_memory(self.id, rebuild.class, rebuild.part.size).await
+    }
+
+    pub(super) async fn rebuild_locally(
+        &self,
+        Rebuild { upload, part, sources, targets, optional_targets, class }: Rebuild<'_>,
+        reservation: SetReservation,
+    ) -> Result<RebuildOutcome, StoreError> {
+        // A claim would expire during this wait.
+        let memory = reservation.reserve_node_memory(|| self.choose_rebuild_window()).await;
         let call = ClaimShard { upload, part: part.clone() };
         let (mut outcome, mut granted) = (RebuildOutcome::default(), MemberSet::EMPTY);
         let mut replies = self.call_members(targets, &call);

@@ -9,6 +9,7 @@
 
 pub(crate) mod claims;
 pub(crate) mod decoded_body;
+mod delegation;
 pub(crate) mod diagnosis;
 pub(crate) mod locator;
 pub(crate) mod recoder;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use barrow_disk_types::IoClass;
-use barrow_types::SetId;
+use barrow_types::{Limit, SetId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -12,6 +12,8 @@ use crate::read::window::{MAX_WINDOW_BYTES, STANDARD_WINDOW_BYTES};
 
 /// For the rebuilds at the clients' priority, and again for the others, which must not delay them.
 const CLASS_BUDGET_BYTES: usize = 768 << 20;
+/// That of the others. Its small value is the memory of one rebuild.
+const REPAIR_BUDGET_BYTES: Limit<usize> = Limit::new(CLASS_BUDGET_BYTES, OVERHEAD_BYTES);
 /// Eight whole parts of 64 MiB keep 11 hard disks reading. The rest is for other sets beside a slow one.
 const SET_BUDGET_BYTES: usize = 640 << 20;
 /// The streams, tasks and padding of a rebuild.
@@ -37,28 +39,65 @@ impl RebuildMemory {
     }
 }
 
+/// The memory of one rebuild in the budget of its set, but not yet in that of the node.
+pub struct SetReservation {
+    part_size: u64,
+    permit: OwnedSemaphorePermit,
+    node_semaphore: Arc<Semaphore>,
+    node_bytes: usize,
+}
+
 impl RebuildBudget {
-    /// Waits for the memory to rebuild a part of `size` bytes. `choose_window_bytes` runs after the
-    /// wait, in which the speed of the disks may have changed or become known.
-    pub async fn reserve_memory(
+    /// Waits until the budget of `set` has the memory to rebuild a part of `part_size` bytes.
+    pub async fn reserve_set_memory(
         &self,
         set: SetId,
         class: IoClass,
-        size: u64,
+        part_size: u64,
+    ) -> SetReservation {
+        let is_client = class == IoClass::Client;
+        let get_semaphore = |set, limit| {
+            let mut semaphores = self.0.lock();
+            semaphores
+                .entry((is_client, set))
+                .or_insert_with(|| Semaphore::new(limit).into())
+                .clone()
+        };
+        let bytes = compute_memory(part_size, MAX_WINDOW_BYTES);
+        let node_limit = if is_client { CLASS_BUDGET_BYTES } else { REPAIR_BUDGET_BYTES.get() };
+        SetReservation {
+            part_size,
+            permit: acquire_bytes(get_semaphore(Some(set), SET_BUDGET_BYTES), bytes).await,
+            node_semaphore: get_semaphore(None, node_limit),
+            node_bytes: bytes.min(node_limit),
+        }
+    }
+}
+
+impl SetReservation {
+    /// Returns whether [`Self::reserve_node_memory`] would return at once.
+    pub fn has_node_memory(&self) -> bool {
+        self.node_semaphore.available_permits() >= self.node_bytes
+    }
+
+    /// `choose_window_bytes` runs after the wait, in which the speed of the disks may have changed or
+    /// become known.
+    pub async fn reserve_node_memory(
+        self,
         choose_window_bytes: impl FnOnce() -> usize,
     ) -> RebuildMemory {
-        let (mut permits, max_bytes) = (Vec::new(), compute_memory(size, MAX_WINDOW_BYTES));
-        for (set, limit) in [(Some(set), SET_BUDGET_BYTES), (None, CLASS_BUDGET_BYTES)] {
-            let key = (class == IoClass::Client, set);
-            let semaphore =
-                self.0.lock().entry(key).or_insert_with(|| Semaphore::new(limit).into()).clone();
-            permits.extend(semaphore.acquire_many_owned(max_bytes as u32).await);
-        }
+        let mut permits = [self.permit, acquire_bytes(self.node_semaphore, self.node_bytes).await];
         let window_bytes = choose_window_bytes();
-        let surplus_bytes = max_bytes - compute_memory(size, window_bytes);
-        permits.iter_mut().for_each(|permit| drop(permit.split(surplus_bytes)));
-        RebuildMemory { window_bytes, permits: Mutex::new(permits) }
+        let bytes = compute_memory(self.part_size, window_bytes);
+        for permit in &mut permits {
+            drop(permit.split(permit.num_permits().saturating_sub(bytes)));
+        }
+        RebuildMemory { window_bytes, permits: Mutex::new(permits.into()) }
     }
+}
+
+async fn acquire_bytes(semaphore: Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+    semaphore.acquire_many_owned(bytes as u32).await.expect("the semaphore is never closed")
 }
 
 /// One window is read while the previous one is encoded to 12 shards, in standard windows.
@@ -72,6 +111,19 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    impl RebuildBudget {
+        async fn reserve_memory(
+            &self,
+            set: SetId,
+            class: IoClass,
+            part_size: u64,
+            choose_window_bytes: impl FnOnce() -> usize,
+        ) -> RebuildMemory {
+            let reservation = self.reserve_set_memory(set, class, part_size).await;
+            reservation.reserve_node_memory(choose_window_bytes).await
+        }
+    }
 
     #[test]
     fn one_set_leaves_memory_to_other_sets_and_to_the_other_class() {

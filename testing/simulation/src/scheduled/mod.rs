@@ -34,6 +34,7 @@ mod read_only_disks;
 mod reads;
 mod recovery;
 mod repair_order;
+mod repair_pace;
 mod request_order;
 mod resets;
 mod set_queue;
