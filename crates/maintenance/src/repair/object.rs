@@ -40,6 +40,8 @@ pub enum RepairError {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
     Finished,
+    /// Nothing was attempted, because gateways are going to send shards.
+    AwaitsHints,
     /// The round has ended, or another node is still writing a shard.
     Unfinished,
 }
@@ -83,7 +85,7 @@ impl<'a> ObjectRepair<'a> {
         // hints take. The tenth holder removes most of an object's risk.
         let source_count = self.round.scan.lock().get_sources(register).len();
         if replica.expect_hints(upload, source_count <= WRITE_QUORUM) {
-            return Ok(Outcome::Unfinished);
+            return Ok(Outcome::AwaitsHints);
         }
 
         let encoded_manifest = replica.set.fetch_encoded_manifest(upload, *hash).await?;

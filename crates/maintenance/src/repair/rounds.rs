@@ -157,7 +157,7 @@ pub struct Round<'a> {
     pub window: &'a RebuildWindow,
     worker: &'a Worker,
     pub deadline: Instant,
-    /// Of the attempts on objects with under 8 live holders, those that have failed minus the others.
+    /// Of the attempts on objects with under 8 live holders, those that did not finish minus those that did.
     futile_count: AtomicIsize,
 }
 
@@ -236,11 +236,17 @@ impl Round<'_> {
             self.worker.track_step(ObjectRepair::repair_object(self, register, rank)).await;
         self.worker.record_run(result.as_ref());
         if lacks_sources {
-            self.futile_count.fetch_add(if result.is_ok() { -1 } else { 1 }, Relaxed);
+            let increment = match result {
+                Ok(Outcome::Finished) => -1,
+                Ok(Outcome::AwaitsHints) => 0,
+                // A peer that lacks the object too may have claimed the shard for an attempt that fails.
+                Ok(Outcome::Unfinished) | Err(_) => 1,
+            };
+            self.futile_count.fetch_add(increment, Relaxed);
         }
         let lane = if result.is_ok() { Lane::Regular } else { Lane::Retry };
         match result {
-            Ok(Outcome::Unfinished) => {}
+            Ok(Outcome::AwaitsHints | Outcome::Unfinished) => {}
             Ok(Outcome::Finished) => self.replica.repair_queue.record_attempt(register, None),
             Err(error) => {
                 metrics::counter!("barrow_repair_failures_total").increment(1);

@@ -6,13 +6,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use barrow_gateway::PutRequest;
 use barrow_maintenance::get_disk_status;
-use barrow_protocol::envelope::{DiskCall, StreamCall};
-use barrow_protocol::messages::{ClaimShard, ReadManifest, ReadShard};
+use barrow_protocol::envelope::DiskCall;
+use barrow_protocol::messages::{ClaimShard, ReadManifest};
 use barrow_protocol::reports::Health;
 use barrow_types::{ObjectKey, RegisterId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::repair_pace::{count_restored_shards, serialize_reads};
 use super::status::{SECOND, drop_shards_from};
 use super::{ONE_SET, delay_calls, delay_method, run_test, run_test_with_parameters};
 use crate::client::{Payload, send_request_to};
@@ -74,25 +75,14 @@ fn unavailable_objects_do_not_delay_the_repair_of_a_readable_one() -> Result<()>
 fn refill_from_saturated_disks_queues_no_read_until_it_times_out() -> Result<()> {
     const OBJECT_COUNT: usize = 64;
     run_test(1, ONE_SET, async |workload| {
-        let (world, set) = (workload.world, &workload.world.sets[0]);
+        let world = workload.world;
         let rule = drop_shards_from(world, 11);
         put_objects(workload, "frame", OBJECT_COUNT).await?;
-        // The set serves one read for repair after another, each in a quarter of a second.
-        let busy_until = Arc::new(Mutex::new(Instant::now()));
-        let queue_end = busy_until.clone();
-        delay_calls(world, move |_, call| {
-            (call.method == ReadShard::METHOD).then(|| {
-                let mut queue_end = queue_end.lock();
-                *queue_end = Instant::now().max(*queue_end) + SECOND / 4;
-                *queue_end - Instant::now()
-            })
-        });
+        let busy_until = serialize_reads(world);
         world.network.rules.remove_rule(rule);
 
-        let count_shards =
-            || set.drives[11].list_files().keys().filter(|path| path.ends_with(".shard")).count();
         let started_at = Instant::now();
-        while count_shards() < OBJECT_COUNT {
+        while count_restored_shards(world) < OBJECT_COUNT {
             let delay = *busy_until.lock() - Instant::now();
             ensure!(delay < 40 * SECOND, "a read waits for {delay:?}");
             ensure!(started_at.elapsed() < Duration::from_mins(5), "the refill has not ended");
@@ -142,7 +132,7 @@ fn refill_keeps_few_objects_in_memory_and_takes_the_weakest_early() -> Result<()
 
 #[test]
 fn unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_return() -> Result<()> {
-    const OBJECT_COUNT: usize = 300;
+    const OBJECT_COUNT: usize = 1000;
     run_test(1, ONE_SET, async |workload| {
         let world = workload.world;
         let rule = drop_shards_from(world, 9);
@@ -158,10 +148,11 @@ fn unavailable_objects_cost_few_attempts_and_are_repaired_once_their_disks_retur
         });
         sleep(Duration::from_mins(1)).await;
         let attempt_count = *attempted.lock();
-        // Without a limit, each object has 4 attempts in its first minute.
-        ensure!((1..3 * OBJECT_COUNT).contains(&attempt_count), "{attempt_count} attempts");
+        ensure!((1..OBJECT_COUNT).contains(&attempt_count), "{attempt_count} attempts in a minute");
         ensure!(workload.get_status().await?.repair.is_blocked, "status omits the failures");
         world.nodes[7..9].iter().for_each(|&node| world.start_node(node));
-        super::moves::wait_until_healthy(workload).await
+        sleep(Duration::from_mins(1)).await;
+        ensure!(workload.get_status().await?.health == Health::Healthy, "the repair is unfinished");
+        Ok(())
     })
 }
