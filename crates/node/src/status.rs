@@ -19,6 +19,7 @@ impl Node {
             spares: self.slots.iter().filter_map(|slot| slot.get_spare_status()).collect(),
             pending_restart_sections: self.pending_restart_sections.lock().clone(),
             unreachable_nodes: Vec::new(),
+            late_nodes: Vec::new(),
             clock_offset_seconds: self.cluster.peer_clocks.compare_clocks().find_offset_seconds(),
             uncounted_seconds: self
                 .slots
@@ -45,8 +46,11 @@ impl NodeHandler<GetNodeStatus> for Node {
         join_all(openings.iter().map(|opening| opening.check_external_changes())).await;
         let (unreachable, map) =
             (self.cluster.list_unreachable_nodes().await, self.cluster.get_largest_map());
-        let unreachable_nodes =
-            unreachable.into_iter().map(|node| map.get_node(node).name.clone()).collect();
-        JsonReport::new(&NodeStatus { unreachable_nodes, ..self.get_status() })
+        let get_name = |node| map.get_node(node).name.clone();
+        JsonReport::new(&NodeStatus {
+            unreachable_nodes: unreachable.into_iter().map(get_name).collect(),
+            late_nodes: self.cluster.list_late_nodes().into_iter().map(get_name).collect(),
+            ..self.get_status()
+        })
     }
 }

@@ -134,6 +134,8 @@ pub struct NodeStatus {
     pub spares: Vec<SpareStatus>,
     /// The nodes that it has failed to call.
     pub unreachable_nodes: Vec<String>,
+    /// The nodes whose replies to it have been late for [`LATE_THRESHOLD`].
+    pub late_nodes: Vec<String>,
     /// How far the node's wall clock is ahead of its peers', if they differ by over a minute.
     pub clock_offset_seconds: Option<i64>,
     /// The largest lead or lag of the wall clocks against the counted time of one of its sets.

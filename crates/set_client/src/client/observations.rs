@@ -203,6 +203,11 @@ impl SetClient {
         observations.members.iter().filter(|member| member.condition != Condition::Healthy).count()
     }
 
+    /// Returns the members that writes keep skipping because their nodes answer late.
+    pub(crate) fn find_late_members(&self) -> MemberSet {
+        self.lock_observations().latencies.find_lasting_slow_members(Instant::now())
+    }
+
     /// Returns the free share of the set by the members' last reports, or 1 if none has answered.
     pub fn get_known_free_fraction(&self) -> f64 {
         let observations = self.lock_observations();

@@ -27,6 +27,14 @@ impl Cluster {
         nodes
     }
 
+    /// Returns the nodes whose disks this node's writes keep skipping, because their replies are late.
+    pub fn list_late_nodes(&self) -> BTreeSet<NodeId> {
+        let list_nodes = |set: SetClient| {
+            set.find_late_members().iter().map(move |member| set.get_disk(member).node)
+        };
+        self.list_sets().into_iter().flat_map(list_nodes).collect()
+    }
+
     /// Probes `suspects`, and the sets that have just failed a request. Returns those of which this
     /// node reaches no write quorum.
     pub async fn list_unreachable_sets(&self, suspects: &BTreeSet<SetId>) -> BTreeSet<SetId> {

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use barrow_protocol::reports::LATE_THRESHOLD;
 use barrow_types::{MemberSet, SET_SIZE, WRITE_QUORUM};
 use tokio::time::Instant;
 
@@ -31,6 +32,15 @@ impl ReplyLatencies {
             return MemberSet::EMPTY;
         }
         (0..SET_SIZE).filter(|&member| self.is_slow(member)).collect()
+    }
+
+    /// Returns the slow members that have recently been late for [`LATE_THRESHOLD`] without a break.
+    pub(crate) fn find_lasting_slow_members(&self, now: Instant) -> MemberSet {
+        let is_lasting = |(first, last): (Instant, Instant)| {
+            last - first >= LATE_THRESHOLD && now - last < LATE_THRESHOLD
+        };
+        let slow = self.find_slow_members().iter();
+        slow.filter(|&member| self.late_calls[member].is_some_and(is_lasting)).collect()
     }
 
     fn is_slow(&self, member: usize) -> bool {

@@ -1,5 +1,6 @@
 //! Members whose node answers every call, but only after more than a second.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +11,7 @@ use barrow_protocol::messages::StoreManifest;
 use barrow_types::UploadRef;
 use tokio::time::{sleep, timeout};
 
+use super::holder_counts::sample_status;
 use super::status::{SECOND, Upload};
 use super::{ONE_SET, delay_method, drop_hints, run_test};
 use crate::client::{Payload, send_request_to};
@@ -19,13 +21,13 @@ use crate::world::{Disruption, Disruptions, World};
 const REPLY_DELAYS: [Duration; 2] = [Duration::from_millis(1200), Duration::from_millis(2500)];
 
 /// Delays the replies of the nodes from `first_index` on to the other nodes.
-fn delay_replies_from(world: &World, first_index: usize, delay: Duration) {
+fn delay_replies_from(world: &World, first_index: usize, delay: Duration) -> usize {
     let late_nodes = world.nodes[first_index..].to_vec();
     world.network.rules.add_rule(move |message| {
         let is_late =
             late_nodes.contains(&message.receiver) && !late_nodes.contains(&message.sender);
         is_late.then_some(Disruptions { reply: Disruption::Delay(delay), ..Default::default() })
-    });
+    })
 }
 
 /// Runs `request` while another upload gets parts, which keeps backfill away from the late members.
@@ -115,6 +117,34 @@ fn put_object_replaces_a_lost_holder_with_a_late_member() -> Result<()> {
                     world.kill_node(world.nodes[8]);
                 };
                 Ok(futures::join!(put_object, kill_holder).0.map(drop)?)
+            })
+            .await
+        })
+        .with_context(|| format!("delay={delay:?}"))
+    })
+}
+
+#[test]
+fn status_names_a_node_only_while_it_stays_late_under_write_load() -> Result<()> {
+    REPLY_DELAYS.into_iter().try_for_each(|delay| {
+        run_test(1, ONE_SET, async |workload| {
+            let world = workload.world;
+            let list_late_nodes = async || {
+                let nodes = sample_status(world).await?.nodes.into_iter();
+                anyhow::Ok(BTreeSet::from_iter(nodes.flat_map(|node| node.late_nodes)))
+            };
+            let expected = BTreeSet::from([sample_status(world).await?.nodes[11].name.clone()]);
+            let rule = delay_replies_from(world, 11, delay);
+            run_beside_parts(workload, async {
+                sleep(10 * SECOND).await;
+                ensure!(list_late_nodes().await?.is_empty(), "a short delay is named");
+                sleep(30 * SECOND).await;
+                let names = list_late_nodes().await?;
+                ensure!(names == expected, "status names {names:?}");
+                world.network.rules.remove_rule(rule);
+                sleep(30 * SECOND).await;
+                ensure!(list_late_nodes().await?.is_empty(), "the node is still named");
+                Ok(())
             })
             .await
         })

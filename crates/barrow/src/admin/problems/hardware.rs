@@ -35,6 +35,7 @@ pub fn list_hardware_problems(
         }
         problems.extend(find_node_problem(node, gateways, rpc_addresses.get(&node.name)));
         problems.extend(find_link_problem(node, &cluster.nodes, gateways));
+        problems.extend(find_latency_problem(node, &cluster.nodes));
         problems.extend(find_restart_problem(node));
         problems.extend(
             node.workers.iter().filter_map(|worker| find_worker_problem(&node.name, worker)),
@@ -87,6 +88,21 @@ fn find_link_problem(
     let next_step = "Check the network and the firewalls between these nodes, and their addresses \
                      in this node's file.";
     (!peers.is_empty()).then(|| Problem::new(Warning, &node.name, "broken link", cause, next_step))
+}
+
+fn find_latency_problem(node: &NodeStatus, nodes: &[NodeStatus]) -> Option<Problem> {
+    let callers = nodes.iter().filter(|caller| caller.late_nodes.contains(&node.name));
+    let callers = Vec::from_iter(callers.map(|caller| caller.name.as_str()));
+    let subject = match callers[..] {
+        _ if node.error.is_some() => return None,
+        [] => return None,
+        [name] => name.to_owned(),
+        [name, ..] => format!("{} nodes, such as {name},", callers.len()),
+    };
+    let cause = format!("its replies to {subject} take over 0.5 s, so new parts skip its disks");
+    let next_step =
+        "Check its CPU load, its memory and its network. Its disks catch up by themselves.";
+    Some(Problem::new(Warning, &node.name, "late", cause, next_step))
 }
 
 /// `rpc_address` is `None` if this machine's configuration lacks the node.
@@ -291,6 +307,21 @@ mod tests {
         let disk = DiskStatus { is_unknown_to_node: true, ..failed };
         let problem = find_disk_problem(&disk, Some(&SetStatus::default())).unwrap();
         assert!(problem.next_step.contains("the current configuration file"));
+    }
+
+    #[test]
+    fn late_node_is_named_unless_it_is_down() {
+        let create_node = |name: &str| NodeStatus {
+            name: name.to_owned(),
+            late_nodes: vec!["node2".to_owned()],
+            ..NodeStatus::default()
+        };
+        let (nodes, mut late) = (["node0", "node1"].map(create_node), create_node("node2"));
+        assert!(find_latency_problem(&nodes[0], &nodes).is_none());
+        let cause = find_latency_problem(&late, &nodes).unwrap().cause;
+        assert!(cause.starts_with("its replies to 2 nodes, such as node0, take"), "{cause}");
+        late.error = Some("timeout".to_owned());
+        assert!(find_latency_problem(&late, &nodes).is_none());
     }
 
     #[test]
