@@ -23,6 +23,9 @@ use crate::replica::Replica;
 const WINDOW_BYTES: u64 = 12 << 20;
 /// A claim waits this long for the copy, which is well within the timeout of its call.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
+/// Copies outlive their claims, so no caller limits them. This many fill repair's share of a hard disk, and
+/// more would only make the other transfers of that class time out.
+const MAX_RUNNING_COPIES: usize = 16;
 /// Enough to keep the source busy between a reply and the next call.
 const READ_CONCURRENCY: usize = 4;
 /// A source that needs longer for those reads has about an eighth of a hard disk's rate, so that
@@ -138,11 +141,18 @@ fn flatten_reply<T>(reply: Result<DiskResult<T>, CallError>) -> Result<T, CopyEr
 }
 
 /// The copies that a replica makes from its former disks.
-#[derive(Default)]
 pub struct ShardCopies {
     reads: SourceReads,
+    permits: Semaphore,
     /// The parts whose copy has failed after its claim was answered. Their next claim is granted.
     unreported_failures: Mutex<BTreeSet<(UploadRef, PartNumber)>>,
+}
+
+impl Default for ShardCopies {
+    fn default() -> Self {
+        let (reads, unreported_failures) = Default::default();
+        Self { reads, permits: Semaphore::new(MAX_RUNNING_COPIES), unreported_failures }
+    }
 }
 
 impl Replica {
@@ -170,6 +180,10 @@ impl Replica {
         // The task outlives the claim if the shard is large, or the source slow.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.environment.spawn_task(async move {
+            let Ok(_permit) = timeout(CLAIM_TIMEOUT, replica.shard_copies.permits.acquire()).await
+            else {
+                return replica.claims.release_claim(upload, number);
+            };
             let is_copied = replica.copy_from_any_source(&search.found, upload, part).await;
             if sender.send(is_copied).is_err() && !is_copied {
                 replica.shard_copies.unreported_failures.lock().insert((upload, number));
@@ -182,7 +196,8 @@ impl Replica {
                     self.claims.release_claim(upload, number);
                     Claim::Committed
                 }
-                _ => Claim::Granted,
+                Ok(false) => Claim::Granted,
+                Err(_) => Claim::Busy,
             },
             () = state.reads.read_became_late.notified() => Claim::Granted,
             () = sleep(CLAIM_TIMEOUT) => Claim::Busy,

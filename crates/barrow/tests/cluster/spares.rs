@@ -4,6 +4,7 @@ mod drains;
 mod new_sets;
 mod nodes;
 mod old_data;
+mod refills;
 
 use std::time::Duration;
 
