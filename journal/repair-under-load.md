@@ -1,0 +1,5 @@
+# Repair under full load
+
+## The estimate
+
+## The memory of a dense node
