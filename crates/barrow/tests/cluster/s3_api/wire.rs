@@ -63,7 +63,8 @@ impl RawConnection {
     /// Returns the next interim or final response, or nothing if the server has closed.
     pub async fn read_response(&mut self) -> Result<String> {
         let mut response = self.read_head().await?;
-        let length = response.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let head = response.to_ascii_lowercase();
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
         let length = length.map_or(Ok(0), str::parse)?;
         timeout(IO_TIMEOUT, (&mut self.0).take(length).read_to_string(&mut response)).await??;
         Ok(response)
