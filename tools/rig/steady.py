@@ -54,6 +54,7 @@ VARIANTS = dict(
         define_variant("degraded", "--concurrent-readers 3", ("dead", "trickle")),
         define_variant("readers", "--concurrent-readers 3"),
         define_variant("moving-slow", faults=("trickle", "moving")),
+        define_variant("moving-slow-long", "--parts 300-600", ("trickle", "moving")),
         define_variant("straggle", faults=("straggle",)),
         define_variant("aged", faults=("aged",)),
         # The defaults of the AWS CLI.
