@@ -32,7 +32,9 @@ pub use deadlines::{STOCK_ATTEMPT_COUNT, Waiter};
 pub use origin::{BodyOrigin, BodyProgress, BodySpeed};
 pub use pool::{Pool, PoolPermit, Requester, TransferablePermit};
 pub use read_credit::{Download, ReadCredits};
-pub use set_queue::{Abandonment, DelayPredictor, SetQueue, TARGET_DELAY, report_if_abandoned};
+pub use set_queue::{
+    Abandonment, DelayPredictor, SetQueue, TARGET_DELAY, compute_target_delay, report_if_abandoned,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {

@@ -29,6 +29,7 @@ pub struct StoredManifest {
     set: SetClient,
     upload: UploadRef,
     receipts: ManifestReceipts,
+    recipients: MemberSet,
     pending: MemberSet,
     /// The members that have sent a receipt, valid or not.
     confirmed: MemberSet,
@@ -49,6 +50,7 @@ impl StoredManifest {
             set,
             upload,
             receipts,
+            recipients: members,
             pending: members,
             confirmed: MemberSet::EMPTY,
             full: MemberSet::EMPTY,
@@ -66,6 +68,10 @@ impl StoredManifest {
 
     pub fn get_members(&self) -> MemberSet {
         self.receipts.get_members()
+    }
+
+    pub(crate) fn get_recipients(&self) -> MemberSet {
+        self.recipients
     }
 
     /// Returns whether a member has stored the manifest, but a later start has voided its receipt.

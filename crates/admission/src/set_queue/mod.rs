@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use self::client_timeouts::{Abandonment, report_if_abandoned};
+pub use self::state::compute_target_delay;
 use self::state::{QueueState, TicketId};
 use crate::deadlines::Waiter;
 use crate::ticker::Ticker;

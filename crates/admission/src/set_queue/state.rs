@@ -40,6 +40,11 @@ const RATE_SAMPLE_BYTES: u64 = 1 << 40;
 
 pub(super) type TicketId = u64;
 
+/// Returns the write delay up to which a set admits bodies. `predict_time` gets a number of typical bodies.
+pub fn compute_target_delay(predict_time: impl FnOnce(u64) -> Duration) -> Duration {
+    predict_time(MAX_STARTED_BODY_COUNT).clamp(MIN_TARGET_DELAY, TARGET_DELAY)
+}
+
 pub(super) struct QueueState {
     waiting: BTreeMap<TicketId, Waiter>,
     /// The latest plan, followed by later arrivals. It may have tickets that no longer wait.
@@ -156,8 +161,9 @@ impl QueueState {
     }
 
     fn compute_target_delay(&self) -> Duration {
-        let bytes = self.mean_body_bytes.saturating_mul(MAX_STARTED_BODY_COUNT);
-        self.predict_service_time(bytes).clamp(MIN_TARGET_DELAY, TARGET_DELAY)
+        compute_target_delay(|count| {
+            self.predict_service_time(self.mean_body_bytes.saturating_mul(count))
+        })
     }
 
     fn predict_service_time(&self, bytes: u64) -> Duration {

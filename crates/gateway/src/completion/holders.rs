@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use barrow_disk_types::IoClass;
-use barrow_protocol::messages::HINT_OFFER_INTERVAL;
 use barrow_protocol::reports::Availability;
 use barrow_protocol::versions::{ResolvedPart, choose_holders};
 use barrow_protocol::{PartDefect, StoreError};
@@ -15,8 +14,9 @@ use barrow_types::{
     Manifest, MemberSet, PartInfo, READ_QUORUM, UploadRef, WRITE_QUORUM, mark_rare_branch,
 };
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use super::hint_wait::{HintWait, SAFE_HOLDER_COUNT};
 use crate::located_key::LocatedKey;
 use crate::manifests::StoredManifest;
 
@@ -27,13 +27,7 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long rounds without progress wait for a part to have 8 reachable shards again.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often a running round checks whether it still needs its rebuilds.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
-/// Complete also waits for the hints of a member that its quorum does not need, if the member predicts
-/// that they take at most this long. Repair makes the others holders later. See journal/awaited-hints.md.
-const MIN_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(10);
-/// The wait for a long upload is this share of its duration, up to [`MAX_OPTIONAL_HINT_WAIT`].
-const OPTIONAL_HINT_WAIT_SHARE: f64 = 0.02;
-const MAX_OPTIONAL_HINT_WAIT: Duration = Duration::from_secs(20);
+pub(super) const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 /// The longest wait for a healthy member whose manifest is behind its queue.
 pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(6);
 
@@ -45,8 +39,7 @@ pub struct HolderSearch<'a> {
     /// These limit each kind of [`RoundFailure`] since the last round that made progress.
     member_retry: Option<Retry>,
     source_retry: Option<Retry>,
-    optional_hint_wait: Duration,
-    started_at: Instant,
+    hint_wait: HintWait<'a>,
 }
 
 /// Each variant has the error to report if no later round succeeds.
@@ -59,16 +52,13 @@ enum RoundFailure {
 
 impl<'a> HolderSearch<'a> {
     pub fn new(key: &'a LocatedKey, upload: UploadRef, upload_duration: Duration) -> Self {
-        let optional_hint_wait = (upload_duration.mul_f64(OPTIONAL_HINT_WAIT_SHARE))
-            .clamp(MIN_OPTIONAL_HINT_WAIT, MAX_OPTIONAL_HINT_WAIT);
         Self {
             key,
             upload,
             failed_members: MemberSet::EMPTY,
             member_retry: None,
-            started_at: Instant::now(),
             source_retry: None,
-            optional_hint_wait,
+            hint_wait: HintWait::new(&key.set, upload, upload_duration),
         }
     }
 
@@ -82,7 +72,8 @@ impl<'a> HolderSearch<'a> {
     ) -> Result<Option<StoredManifest>, StoreError> {
         check_parts_not_lost(parts, respondents)?;
         let (candidates, is_obsolete) = (self.choose_candidates(parts, respondents), &false.into());
-        if self.wait_for_hints(parts, respondents).await {
+        let (failed, unhealthy) = (self.failed_members, self.find_unhealthy_members());
+        if self.hint_wait.wait_for_hints(parts, respondents, failed, unhealthy).await {
             return Ok(None);
         }
         let result = tokio::select! {
@@ -114,45 +105,18 @@ impl<'a> HolderSearch<'a> {
         retry.wait_for_next_attempt(error).await.map(|()| None)
     }
 
-    /// Waits up to [`REVIEW_INTERVAL`] for the hints that a quorum needs, and for those of other healthy
-    /// `respondents` that can get them in time. Returns whether any were expected, which makes `parts` obsolete.
-    async fn wait_for_hints(&self, parts: &[ResolvedPart], respondents: MemberSet) -> bool {
-        let (set, started_at) = (&self.key.set, Instant::now());
-        // A shard that is being written counts as missing, because its disk may have become slow.
-        let count_missing =
-            |member| parts.iter().filter(|part| !part.holders.contains(member)).count();
-        let incomplete: MemberSet =
-            respondents.iter().filter(|&member| count_missing(member) > 0).collect();
-        let avoided = self.failed_members | incomplete & self.find_unhealthy_members();
-        let mut members = Vec::from_iter(respondents.iter());
-        members.sort_by_cached_key(|&member| (avoided.contains(member), count_missing(member)));
-        let mut required = incomplete & members.into_iter().take(WRITE_QUORUM).collect();
-        let mut optional = incomplete - required;
-        let mut has_waited = false;
-        while started_at.elapsed() < REVIEW_INTERVAL {
-            let required_time;
-            (required, required_time) =
-                set.expedite_hints(self.upload, required, Duration::MAX).await;
-            // A disk may take longer than it has predicted.
-            let remaining_time =
-                (2 * self.optional_hint_wait).saturating_sub(self.started_at.elapsed());
-            if required.is_empty() && remaining_time.is_zero() {
-                break;
-            }
-            // Waiting for other members costs no time while the quorum is incomplete.
-            let timeout = required_time.max(remaining_time.saturating_sub(self.optional_hint_wait));
-            let health = set.get_health();
-            optional = optional - health.slow - health.failed;
-            let limit = required_time.max(remaining_time);
-            optional = set.expedite_hints_within(self.upload, optional, timeout, limit).await;
-            if (required | optional).is_empty() {
-                break;
-            }
-            mark_rare_branch!("Complete waits for hints");
-            has_waited = true;
-            sleep(HINT_OFFER_INTERVAL).await;
+    /// Returns whether another round should replace a member that has not stored the manifest, as when a
+    /// fault has just moved to it. That is worth its time if `stored` lacks a safe number of holders.
+    pub(crate) fn replace_late_members(&mut self, stored: &StoredManifest) -> bool {
+        let (holders, recipients) = (stored.get_members(), stored.get_recipients());
+        let late = recipients - holders - self.failed_members;
+        let others = !(recipients | self.failed_members | self.find_unhealthy_members());
+        if holders.len() >= SAFE_HOLDER_COUNT || late.is_empty() || others.is_empty() {
+            return false;
         }
-        has_waited
+        self.failed_members = self.failed_members | late;
+        self.hint_wait.restart_safe_limit();
+        true
     }
 
     /// Returns whether the next round would have to rebuild a shard of `parts`.

@@ -7,6 +7,7 @@
 
 pub(crate) mod assembly;
 mod early_manifest;
+mod hint_wait;
 pub(crate) mod holders;
 
 use std::sync::Arc;
@@ -185,9 +186,8 @@ impl Completion {
         let settings = upload.get_settings().filter(|it| it.bucket_generation == bucket.generation);
         let settings = settings.ok_or(StoreError::NoSuchUpload)?;
 
-        let (summary, additional_crc64, mut manifest) =
+        let (summary, additional_crc64, manifest) =
             self.store_manifest(settings, upload.initiated, early).await?;
-        manifest.wait_for_stragglers(summary.modified.duration_since(upload.initiated)).await;
         // Rebuilding shards may have taken minutes since the request was authorized, and `bucket` read.
         if let Some(key_id) = &self.request.signer {
             self.gateway.refresh_revocations(Some(key.set.id)).await?;
@@ -261,7 +261,9 @@ impl Completion {
                 Some(stored) => Some(stored),
                 None => search.run_round(&manifest, &selected, respondents).await?,
             };
-            if let Some(stored) = stored {
+            let Some(mut stored) = stored else { continue };
+            stored.wait_for_stragglers(summary.modified.duration_since(initiated)).await;
+            if !search.replace_late_members(&stored) {
                 let additional_crc64 = compute_additional_crc64(&summary.checksum, &manifest.parts);
                 return Ok((summary, additional_crc64, stored));
             }

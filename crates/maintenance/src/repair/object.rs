@@ -82,9 +82,10 @@ impl<'a> ObjectRepair<'a> {
             return Ok(Outcome::Finished);
         };
         // Each attempt reads the manifest and some shards, which would slow the disks down for as long as
-        // hints take. The tenth holder removes most of an object's risk.
-        let source_count = self.round.scan.lock().get_sources(register).len();
-        if replica.expect_hints(upload, source_count <= WRITE_QUORUM) {
+        // hints take. The tenth holder removes most of an object's risk. One that is only slow or silent
+        // counts, because each move of a fault would otherwise make most of the backlog urgent.
+        let holder_count = (holders.get_members() - replica.set.get_refusing_members()).len();
+        if replica.expect_hints(upload, holder_count <= WRITE_QUORUM) {
             return Ok(Outcome::AwaitsHints);
         }
 

@@ -57,6 +57,8 @@ impl MaintainedReplica {
         let lacking = blocking.fold(MemberSet::EMPTY, |members, it| members | !it.expected);
         let members = (lacking & call.members) - call.stopping;
         let (hinted, _) = self.set.expedite_hints(upload, members, PROGRESS_TIMEOUT).await;
+        // A wait without a timeout makes them urgent.
+        let (hinted, _) = self.set.expedite_hints(upload, hinted, Duration::MAX).await;
         parts.iter_mut().for_each(|copies| copies.expected = copies.expected | hinted);
     }
 

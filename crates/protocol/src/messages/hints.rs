@@ -96,11 +96,12 @@ impl StreamCall for WriteHint {
     const METHOD: &str = "hints.write";
 }
 
-/// Tells a disk that a Complete waits for the hints of `upload`. They then precede its other writes.
+/// Tells a disk that a Complete waits for the hints of `upload`. They then precede its other hints.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitHints {
     pub upload: UploadRef,
-    /// The Complete does not begin to wait for a disk that needs longer than this for them.
+    /// The Complete does not begin to wait for a disk that needs longer than this for them. With
+    /// [`Duration::MAX`], it cannot do without the disk, and the hints may slow the set down.
     pub timeout: Duration,
 }
 

@@ -65,11 +65,16 @@ pub enum Progress {
 }
 
 /// The payload of the frame with [`Progress::Opened`], which is otherwise empty. The disk asks to get the
-/// shard as a hint, if the quorum can spare it, because a Complete waits for earlier hints.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// shard as a hint, if the quorum can spare it, because earlier hints are awaited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeferralRequest {
-    /// How long the disk needs for those.
+    /// How long the disk needs for those. The longest backlog is deferred first.
     pub backlog: Duration,
+}
+
+impl DeferralRequest {
+    /// The disk writes those hints even if the gateway refuses, which slows the set down.
+    pub const URGENT: Self = Self { backlog: Duration::MAX };
 }
 
 /// The header of each frame that the disk sends. An error ends the stream.

@@ -56,8 +56,8 @@ impl StreamHandler<WriteHint> for Replica {
 }
 
 impl Replica {
-    /// Returns whether gateways are going to send hints of `upload`. If it `is_urgent`, those get the
-    /// largest share of the disk for the next seconds.
+    /// Returns whether gateways are going to send hints of `upload`. If it `is_urgent`, those may slow
+    /// the set down for the next seconds.
     pub fn expect_hints(&self, upload: UploadRef, is_urgent: bool) -> bool {
         let mut offers = self.hint_offers.lock();
         match is_urgent {

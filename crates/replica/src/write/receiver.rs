@@ -8,8 +8,8 @@ use std::time::Duration;
 use barrow_consensus::StartVector;
 use barrow_disk::{DiskError, DiskResult, Inventory, MeteredShard};
 use barrow_protocol::messages::{
-    CancelShard, Command, Progress, ReadInventory, ReadPartInventory, Record, ShardReply,
-    ShardTarget, StoreRecord, WriteShard,
+    CancelShard, Command, DeferralRequest, Progress, ReadInventory, ReadPartInventory, Record,
+    ShardReply, ShardTarget, StoreRecord, WriteShard,
 };
 use barrow_protocol::versions::{
     PUT_OBJECT_COUNTER, PartState, describe_abandonment, find_highest_other, may_commit,
@@ -65,12 +65,12 @@ impl StreamHandler<WriteShard> for Replica {
             is_part,
             stream,
             is_awaited: &is_awaited,
-            may_be_deferred: false,
+            deferral_request: None,
         };
         let result =
             Abortable::new(receiver.write_shard(call.command, payload), registration).await;
         self.incoming_shards.lock().remove(&key);
-        if receiver.may_be_deferred {
+        if receiver.deferral_request.is_some() {
             self.hint_offers.lock().record_deferral(call.target.length);
         }
         if is_part {
@@ -91,8 +91,8 @@ struct ShardReceiver<'a> {
     is_part: bool,
     stream: Stream,
     is_awaited: &'a AtomicBool,
-    /// True from a request for deferral until the commit.
-    may_be_deferred: bool,
+    /// Present until the whole shard has arrived.
+    deferral_request: Option<DeferralRequest>,
 }
 
 impl ShardReceiver<'_> {
@@ -128,14 +128,17 @@ impl ShardReceiver<'_> {
         }
         while let Command::Append = command {
             if !payload.is_empty() {
-                append_chunk(&mut writer, &meter, payload).await?;
+                self.append_chunk(&mut writer, &meter, payload).await?;
             }
             (command, payload) = self.receive_data(&mut writer).await?;
         }
         let (Command::Stage(part) | Command::StageAndCommit(part)) = &command else {
             return Err(describe_unexpected(&command));
         };
-        append_chunk(&mut writer, &meter, payload).await?;
+        self.append_chunk(&mut writer, &meter, payload).await?;
+        if let Some(request) = self.deferral_request.take() {
+            self.replica.hint_offers.lock().record_refused_deferral(request, length);
+        }
         let staging = meter.measure_wait(writer.stage_shard(part));
         let staged = if let Command::Stage(_) = command {
             let staged = staging.await?;
@@ -155,11 +158,23 @@ impl ShardReceiver<'_> {
         };
         meter.measure_wait(staged.commit()).await?;
         meter.record_commit();
-        self.may_be_deferred = false;
         if let Some(Err(error)) = self.stream.receiver.receive_frame().now_or_never() {
             return Err(self.record_lost_gateway(error.into()).await);
         }
         self.report_commit().await
+    }
+
+    async fn append_chunk(
+        &self,
+        writer: &mut HedgedWriter<'_>,
+        meter: &MeteredShard,
+        chunk: Bytes,
+    ) -> DiskResult<()> {
+        let size = chunk.len() as u64;
+        meter.measure_wait(writer.append_chunk(chunk)).await?;
+        meter.record_append(size, writer.get_buffered_bytes());
+        self.replica.hint_offers.lock().record_client_bytes(size);
+        Ok(())
     }
 
     async fn read_part_state(&self) -> DiskResult<PartState> {
@@ -193,15 +208,9 @@ impl ShardReceiver<'_> {
         delay: Duration,
     ) -> Result<(), CallError> {
         let report = self.replica.disk.get_report();
+        self.deferral_request = self.replica.hint_offers.lock().request_deferral(report.writes);
         // A PutObject is published at once, so a hint would be too late to make this disk a holder.
-        let request = self
-            .replica
-            .hint_offers
-            .lock()
-            .request_deferral(report.writes)
-            .filter(|_| self.is_part);
-        self.may_be_deferred = request.is_some();
-        let payload = request.as_ref().map(encode_value);
+        let payload = self.deferral_request.as_ref().filter(|_| self.is_part).map(encode_value);
         let reply: ShardReply =
             (report, Ok(Progress::Opened { part_state: Box::new(part_state), delay }));
         Ok(self.stream.sender.send_frame(encode_value(&reply), payload.as_slice()).await?)
@@ -280,17 +289,6 @@ fn has_other_stream(inventory: &Inventory, version: PartVersion) -> bool {
     let stored = inventory.committed.iter().chain(&inventory.refusals).map(|part| part.version);
     let versions = stored.chain(inventory.in_progress.iter().map(|&(_, other)| other));
     versions.filter(|&other| other == version).count() > 1
-}
-
-async fn append_chunk(
-    writer: &mut HedgedWriter<'_>,
-    meter: &MeteredShard,
-    chunk: Bytes,
-) -> DiskResult<()> {
-    let size = chunk.len() as u64;
-    meter.measure_wait(writer.append_chunk(chunk)).await?;
-    meter.record_append(size, writer.get_buffered_bytes());
-    Ok(())
 }
 
 fn describe_unexpected(command: &Command) -> CallError {

@@ -158,6 +158,11 @@ impl SetClient {
         load
     }
 
+    /// Returns the members that are slow, or are falling behind and may soon be.
+    pub fn find_lagging_members(&self) -> MemberSet {
+        self.get_load().mark_lagging_members().health.slow
+    }
+
     /// Returns the longest write delay of those of `members` that are neither slow nor failed.
     pub fn predict_healthy_delay(&self, members: MemberSet) -> Duration {
         let SetLoad { health, estimates, .. } = self.get_load();
@@ -294,7 +299,7 @@ impl SetClient {
     }
 
     /// Returns how long `member` needs for its queue and `added_bytes`. Unlike its write delay, that
-    /// includes the awaited hints that have arrived.
+    /// includes reads and stragglers.
     pub(crate) fn predict_queue_time(&self, member: MemberIndex, added_bytes: u64) -> Duration {
         let Observation { writes, load, .. } = self.lock_observations().members[member];
         let idle = WriteEstimate { delay: Duration::ZERO, ..writes };
@@ -312,7 +317,7 @@ impl SetClient {
     }
 
     /// Returns the failed members whose requests fail at once instead of hanging.
-    pub(crate) fn get_refusing_members(&self) -> MemberSet {
+    pub fn get_refusing_members(&self) -> MemberSet {
         self.lock_observations().find_members(Condition::Refusing, Instant::now())
     }
 

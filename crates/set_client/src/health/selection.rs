@@ -13,7 +13,6 @@ use super::{SetHealth, compute_median_estimate, is_lagging};
 
 /// An upload skips a slow disk whose delay exceeds the median by its own value in this range. The
 /// upper end is below the delay at which admission stops, so optional shards never cause that.
-/// The lower end is above the delay up to which hints fill the queue of a disk that is catching up.
 const MIN_LAG_TOLERANCE: Duration = Duration::from_millis(1500);
 const MAX_LAG_TOLERANCE: Duration = Duration::from_secs(3);
 

@@ -10,7 +10,7 @@ use barrow_disk::UploadFile;
 use barrow_gateway::{ListedPart, PutRequest};
 use barrow_protocol::envelope::{DiskCall, StreamCall};
 use barrow_protocol::messages::{
-    CancelShard, ClaimShard, OfferHints, StoreManifest, WriteHint, WriteShard,
+    CancelShard, ClaimShard, OfferHints, ReadInventory, StoreManifest, WriteHint, WriteShard,
 };
 use barrow_types::UploadRef;
 use tokio::time::{Instant, sleep};
@@ -181,9 +181,16 @@ fn repair_does_not_begin_an_object_whose_hints_are_offered() -> Result<()> {
 #[test]
 fn member_defers_a_new_shard_while_a_complete_waits_for_its_hint() -> Result<()> {
     run_test(1, ONE_SET, async |workload| {
-        // A disk that has just started expects to need 0.75 s for the shard.
-        let (upload, part) = store_part_without_member(workload, 6_000_000).await?;
+        // A disk that has just started expects to need 1 s for each shard, so the last ones lack credit.
+        let (upload, part) = store_part_without_member(workload, 12_000_000).await?;
         let world = workload.world;
+        for number in 2..=6 {
+            upload
+                .send_part(number, Payload::generate_with_size(&world.random, 12_000_000))
+                .await?;
+        }
+        // Only the Complete of a long upload waits that long for a twelfth holder.
+        sleep(Duration::from_mins(3)).await;
         let other_upload = Upload::create(workload).await?;
         let [cancel_count, hint_count] =
             [CancelShard::METHOD, WriteHint::METHOD].map(|method| count_calls(world, method));
@@ -202,9 +209,57 @@ fn member_defers_a_new_shard_while_a_complete_waits_for_its_hint() -> Result<()>
         ensure!(cancel_count.load(Relaxed) == 1, "the member has not deferred its shard");
         wait_until("the deferred shard is delivered", async || {
             let count = hint_count.load(Relaxed);
-            Ok((count == 2).then_some(()).with_context(|| format!("{count} hints were sent")))
+            Ok((count == 7).then_some(()).with_context(|| format!("{count} hints were sent")))
         })
         .await
+    })
+}
+
+#[test]
+fn complete_of_a_short_upload_waits_for_its_tenth_holder() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let world = workload.world;
+        let nodes = (2..12).map(|member| world.sets[0].get_node(member));
+        let other_nodes = Vec::from_iter(nodes.filter(|&node| node != world.nodes[0]).take(2));
+        sleep(Duration::from_mins(1)).await;
+        other_nodes.iter().for_each(|&node| world.kill_node(node));
+        // The disks expect to need longer for a shard than a short upload waits for further holders.
+        let (upload, part) = store_part_without_member(workload, 20_000_000).await?;
+        let manifest_count = count_calls(world, StoreManifest::METHOD);
+        other_nodes.iter().for_each(|&node| world.start_node(node));
+        start_delayed_delivery(workload, 29 * SECOND / 10).await?;
+        sleep(SECOND).await;
+        upload.complete(part).await?;
+        let count = manifest_count.load(Relaxed);
+        ensure!(count >= 10, "only {count} members have got the manifest");
+        Ok(())
+    })
+}
+
+#[test]
+fn complete_replaces_a_tenth_holder_that_does_not_store_the_manifest() -> Result<()> {
+    run_test(1, ONE_SET, async |workload| {
+        let upload = Upload::create(workload).await?;
+        let part = upload.send_part(1, workload.generate_payload()).await?;
+        sleep(10 * SECOND).await;
+        // Members 10 and 11 miss the inventories until member 9 has held back its manifest.
+        let (is_held_back, is_replaced) =
+            (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+        let flag = is_replaced.clone();
+        delay_calls(workload.world, move |_, call| match (&*call.method, call.address?.member) {
+            (ReadInventory::METHOD, 10..) if !is_held_back.load(Relaxed) => Some(2 * SECOND),
+            (StoreManifest::METHOD, 9) => {
+                Some(20 * SECOND).inspect(|_| is_held_back.store(true, Relaxed))
+            }
+            (StoreManifest::METHOD, 10..) => {
+                flag.store(true, Relaxed);
+                None
+            }
+            _ => None,
+        });
+        upload.complete(part).await?;
+        ensure!(is_replaced.load(Relaxed), "the object was published with 9 holders");
+        Ok(())
     })
 }
 

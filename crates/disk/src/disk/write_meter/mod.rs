@@ -116,7 +116,6 @@ impl WriteMeter {
         let rate = rate_limit.map_or(sampled_rate, |limit| limit.min(sampled_rate));
         let is_ahead = |shard: &&Shard| {
             !shard.is_straggler()
-                && !shard.is_expedited
                 && (shard.waits_for_disk || now < shard.announced_at + ANNOUNCEMENT_LIFETIME)
         };
         let bytes_per_second = rate.clamp(1.0, MAX_BYTES_PER_SECOND) as u64;
@@ -272,8 +271,7 @@ impl MeteredShard {
         output
     }
 
-    /// Records that the shard is written before earlier ones, and in place of later ones. It then counts
-    /// for the rate, but neither for the delay nor as overtaking a straggler.
+    /// Records that the shard is written before earlier ones, which are no stragglers for that.
     pub fn expedite_shard(&self) {
         let mut meter = self.disk.0.write_meter.lock();
         let index = meter.find_index(self.id);

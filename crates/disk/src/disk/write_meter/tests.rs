@@ -204,17 +204,18 @@ fn disk_without_a_sample_is_assumed_to_write_one_large_shard_per_second() {
 }
 
 #[test]
-fn expedited_shards_count_for_the_rate_but_do_not_change_the_delay() {
+fn expedited_shards_count_for_the_delay_and_make_no_stragglers_of_those_that_they_pass() {
     let mut fixture = Fixture::new();
     fixture.queue_shards(20);
     fixture.commit_bursts(50, 1, 100);
     fixture.queue_shards(60);
     fixture.meter.shards[20..].iter_mut().for_each(|shard| shard.is_expedited = true);
+    fixture.assert_estimate(8.0, 10.0);
     for id in fixture.waiting.split_off(20) {
-        fixture.assert_estimate(2.0, 10.0);
         fixture.now += Duration::from_millis(100);
         fixture.meter.remove_shard(id, true, fixture.now);
     }
+    fixture.assert_estimate(2.0, 10.0);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The hints that gateways have offered to one disk, as a state machine without I/O. It is the disk's
-//! one queue of hints, and decides their order and their pace.
+//! one queue of hints, and decides their order. [`Pace`] decides how many start.
 
+mod pace;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -12,18 +13,12 @@ use barrow_disk::{DiskReport, STALL_THRESHOLD, WriteEstimate};
 use barrow_protocol::messages::{
     DeferralRequest, HintAmount, HintGrant, MAX_HINT_SHARE_PERCENT, OfferHints, OfferedUpload,
 };
-use barrow_set_client::MIN_LAG;
 use barrow_types::{NodeId, PartNumber, UploadRef};
 use tokio::time::Instant;
 
+use self::pace::{Backlog, Pace};
 use self::queue::{Rank, UploadQueue, Waiter};
 
-/// Hints may fill the disk's write queue up to this delay, whatever their share. A shorter queue
-/// means that clients leave capacity unused.
-const SPARE_CAPACITY_DELAY: Duration = Duration::from_secs(1);
-/// The same for awaited hints. The disk may get no other shards meanwhile, and a hard disk needs a
-/// queue of more than one commit group to write at its full rate.
-const AWAITED_QUEUE_DELAY: Duration = Duration::from_secs(4);
 /// Bounds the streams of small hints, and the queue that results from an overestimated rate.
 const MAX_SENDING_COUNT: u64 = 128;
 
@@ -44,6 +39,7 @@ struct Offer {
     uploads: BTreeMap<UploadRef, OfferedUpload>,
     /// The hints that the gateway was sending at the time of the offer, and those that it was granted.
     sending: HintAmount,
+    share_percent: u8,
     is_stopping: bool,
     received_at: Instant,
 }
@@ -56,12 +52,7 @@ pub struct HintOffers {
     receiving: Vec<(UploadRef, u64)>,
     /// The rank and the time of the hint that was stored last.
     last_stored: Option<(Rank, Instant)>,
-    /// The bytes of new shards that the disk may still defer.
-    ///
-    /// A deferred shard becomes a hint, for which the next Complete waits. If the disk deferred as much as
-    /// it delivers, the set would never slow down, and the backlog would never fall. So an awaited hint
-    /// permits the deferral of its size less the share of hints.
-    deferral_credit: i64,
+    pace: Pace,
 }
 
 impl HintOffers {
@@ -69,12 +60,18 @@ impl HintOffers {
     pub fn record_offer(&mut self, offer: OfferHints, load: WriteLoad) -> HintGrant {
         let OfferHints { gateway, uploads, sending, share_percent, is_stopping } = offer;
         let uploads = uploads.into_iter().map(|offered| (offered.upload, offered)).collect();
-        let offer = Offer { uploads, sending, is_stopping, received_at: Instant::now() };
+        let received_at = Instant::now();
+        let offer = Offer { uploads, sending, share_percent, is_stopping, received_at };
         self.replace_offer(gateway, Some(offer));
         self.remove_expired_entries();
 
+        // A quorum may need all that a slow disk can write.
+        self.pace.set_share(if load.is_slow { 0 } else { self.find_share_percent() }, load.writes);
+
         let mut grant = HintGrant::default();
-        for (upload, granted) in self.select_hints(&self.offers[&gateway], share_percent, load) {
+        for (upload, granted) in self.select_hints(&self.offers[&gateway], load.writes) {
+            let waiter = self.queue.find_rank(upload).and_then(Rank::get_waiter);
+            self.pace.record_grant(waiter, granted, self.get_backlog(load.writes));
             let offer = self.offers.get_mut(&gateway).expect("the offer was just inserted");
             offer.sending = offer.sending + granted;
             let offered = offer.uploads.get_mut(&upload).expect("the offer lists the upload");
@@ -84,10 +81,6 @@ impl HintOffers {
                 Some(offered.waiting - granted),
             );
             offered.waiting = offered.waiting - granted;
-            if self.is_awaited(upload) {
-                self.deferral_credit +=
-                    granted.bytes as i64 * (100 - i64::from(share_percent)) / 100;
-            }
             grant.uploads.push((upload, granted.count));
         }
         grant
@@ -107,39 +100,23 @@ impl HintOffers {
 
     /// Returns the hints of `offer` that may start now. It leaves both the bytes and the streams that the
     /// preceding hints of other gateways need, because those gateways ask only at intervals.
-    fn select_hints(
-        &self,
-        offer: &Offer,
-        share_percent: u8,
-        WriteLoad { writes, is_slow }: WriteLoad,
-    ) -> Vec<(UploadRef, HintAmount)> {
-        let sending: HintAmount = self.offers.values().map(|offer| offer.sending).sum();
-        let compute_limit = |min_delay, share_percent| HintAmount {
-            count: MAX_SENDING_COUNT.saturating_sub(sending.count),
-            bytes: self.compute_limit(writes, min_delay, share_percent),
-        };
+    fn select_hints(&self, offer: &Offer, writes: WriteEstimate) -> Vec<(UploadRef, HintAmount)> {
+        let sending_count = self.offers.values().map(|offer| offer.sending.count).sum();
+        let (count, backlog) =
+            (MAX_SENDING_COUNT.saturating_sub(sending_count), self.get_backlog(writes));
         // The hints of a stopping gateway cannot wait for those of other gateways.
         let stopping = self.offers.values().filter(|it| it.is_stopping && !offer.is_stopping);
         let reserved = stopping.flat_map(|it| it.uploads.values()).map(|it| it.waiting).sum();
-        // The write delay omits awaited hints, so this gives them at least half of the queue.
-        let request_limit = compute_limit(AWAITED_QUEUE_DELAY, 100);
-        let repair_limit = compute_limit(SPARE_CAPACITY_DELAY, MAX_HINT_SHARE_PERCENT) - reserved;
-        // A quorum may need all that a slow disk can write.
-        let other_limit =
-            compute_limit(SPARE_CAPACITY_DELAY, if is_slow { 0 } else { share_percent }) - reserved;
 
         let queue: &mut dyn Iterator<Item = _> = match offer.is_stopping {
             true => &mut self.sort_offered_uploads(offer).into_iter(),
             false => &mut self.queue.list_uploads(),
         };
         let (mut selected, mut preceding) = (Vec::new(), HintAmount::default());
-        for (rank, upload, total_waiting) in queue {
-            let limit = match rank.get_waiter() {
-                Some(Waiter::Request) => request_limit,
-                Some(Waiter::Repair) => repair_limit,
-                None => other_limit,
-            };
-            let free = limit - preceding;
+        for (rank, upload, total_waiting) in queue.filter(|it| it.2.count > 0) {
+            let bytes = self.pace.count_free_bytes(rank.get_waiter(), total_waiting, backlog);
+            let ahead = if rank.is_requested() { preceding } else { preceding + reserved };
+            let free = HintAmount { count, bytes } - ahead;
             if free.count == 0 || free.bytes == 0 {
                 break;
             }
@@ -164,17 +141,16 @@ impl HintOffers {
         uploads
     }
 
-    /// Returns how many more bytes of hints may start: enough for a queue of `min_delay`, or for their share.
-    /// The disk writes its queue in order, so a share of the queue is that share of its rate.
-    fn compute_limit(&self, writes: WriteEstimate, min_delay: Duration, share_percent: u8) -> u64 {
-        let to_bytes =
-            |time: Duration| (time.as_secs_f64() * writes.bytes_per_second as f64) as u64;
-        let queued_bytes = to_bytes(writes.delay);
-        // The write delay omits shards whose bytes arrive slowly, so hints are counted separately.
-        let hint_bytes = self.count_started_bytes();
-        let spare_bytes = to_bytes(min_delay).saturating_sub(queued_bytes.max(hint_bytes));
-        let share_bytes = queued_bytes * u64::from(share_percent) / 100;
-        spare_bytes.max(share_bytes.saturating_sub(hint_bytes))
+    /// Returns the largest share that a gateway asks for.
+    fn find_share_percent(&self) -> u8 {
+        let offers = self.offers.values().filter(|offer| !offer.uploads.is_empty());
+        offers.map(|offer| offer.share_percent).max().unwrap_or(0).min(MAX_HINT_SHARE_PERCENT)
+    }
+
+    fn get_backlog(&self, writes: WriteEstimate) -> Backlog {
+        let (started_bytes, receiving_bytes) =
+            (self.count_started_bytes(), self.get_receiving_bytes());
+        Backlog { writes, started_bytes, receiving_bytes }
     }
 
     /// Returns the bytes of the hints that are being sent or written.
@@ -199,11 +175,11 @@ impl HintOffers {
         if backlog > timeout && !self.is_awaited(upload) {
             return None;
         }
-        self.renew_wait(upload, Waiter::Request).then_some(backlog)
+        let waiter = if timeout == Duration::MAX { Waiter::Quorum } else { Waiter::Holder };
+        self.renew_wait(upload, waiter).then_some(backlog)
     }
 
-    /// Gives the hints of `upload` the largest share for the next seconds, behind those that Completes wait
-    /// for. They cause no deferral, which would only leave the next masters with 9 holders instead.
+    /// Makes the hints of `upload` urgent for the next seconds, behind those that Completes wait for.
     /// Returns whether any is expected.
     pub fn prioritize_repair(&mut self, upload: UploadRef) -> bool {
         self.remove_expired_entries();
@@ -224,7 +200,7 @@ impl HintOffers {
 
     /// Returns the uploads for which a request waits.
     fn list_awaited_uploads(&self) -> impl Iterator<Item = (Rank, UploadRef, HintAmount)> {
-        self.queue.list_uploads().take_while(|it| it.0.get_waiter() == Some(Waiter::Request))
+        self.queue.list_uploads().take_while(|it| it.0.is_requested())
     }
 
     /// Returns how long the disk needs for `waiting`, and for all hints that have started.
@@ -233,24 +209,46 @@ impl HintOffers {
         idle.predict_delay(waiting.bytes + self.count_started_bytes())
     }
 
-    /// Returns whether the disk asks to get a new shard later, in favor of hints that Completes wait for.
+    /// Returns whether the disk asks to get a new shard later, because awaited hints lack credit.
     pub fn request_deferral(&mut self, writes: WriteEstimate) -> Option<DeferralRequest> {
         self.remove_expired_entries();
-        self.list_awaited_uploads().find(|it| !self.queue.has_timed_out(it.1))?;
-        let backlog =
-            self.predict_backlog(writes, self.list_awaited_uploads().map(|it| it.2).sum());
-        // A shorter backlog holds up no part, and a part with fewer streams waits for more stragglers.
-        (backlog >= MIN_LAG && self.deferral_credit >= 0).then_some(DeferralRequest { backlog })
+        let awaited = self.queue.list_uploads().take_while(|it| it.0.get_waiter().is_some());
+        let mut waiting = HintAmount::default();
+        for (rank, _, amount) in
+            awaited.filter(|it| it.2.count > 0 && !self.queue.has_timed_out(it.1))
+        {
+            waiting = waiting + amount;
+            if rank.get_waiter() != Some(Waiter::Holder)
+                && self.pace.needs_credit(waiting.bytes, writes)
+            {
+                return Some(DeferralRequest::URGENT);
+            }
+        }
+        (self.pace.needs_credit(waiting.bytes, writes))
+            .then(|| DeferralRequest { backlog: self.predict_backlog(writes, waiting) })
     }
 
     /// Records that a gateway has followed [`Self::request_deferral`] for a shard of `length` bytes.
     pub fn record_deferral(&mut self, length: u64) {
-        self.deferral_credit -= length as i64;
+        self.pace.add_share(length);
+        self.pace.add_credit(length);
+    }
+
+    /// Records that a shard of `length` bytes has arrived despite `request`. Urgent hints get as many.
+    pub fn record_refused_deferral(&mut self, request: DeferralRequest, length: u64) {
+        if request == DeferralRequest::URGENT {
+            self.pace.add_credit(length);
+        }
+    }
+
+    /// Records that `length` bytes of a client's shard have arrived.
+    pub fn record_client_bytes(&mut self, length: u64) {
+        self.pace.add_share(length);
     }
 
     /// Returns whether a request waits for the hints of `upload`.
     pub fn is_awaited(&self, upload: UploadRef) -> bool {
-        self.queue.find_rank(upload).and_then(Rank::get_waiter) == Some(Waiter::Request)
+        self.queue.find_rank(upload).is_some_and(Rank::is_requested)
     }
 
     /// Returns whether a gateway has hints of `upload` that the disk has not granted yet.
@@ -308,8 +306,8 @@ impl HintOffers {
             self.replace_offer(gateway, None);
         }
         self.queue.end_expired_waits();
-        if self.list_awaited_uploads().next().is_none() {
-            self.deferral_credit = self.deferral_credit.min(0);
+        if self.queue.list_uploads().next().is_none() {
+            self.pace = Pace::default();
         }
     }
 }

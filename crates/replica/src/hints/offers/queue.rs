@@ -17,8 +17,10 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Who waits for the hints of an upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiter {
-    /// A Complete, or an operator's command.
-    Request,
+    /// A Complete that lacks a quorum without this disk, or an operator's command.
+    Quorum,
+    /// A Complete for which this disk would be a further holder.
+    Holder,
     /// The repair of an object that has only 9 holders.
     Repair,
 }
@@ -46,6 +48,11 @@ impl Rank {
             Self::Awaited { waiter, .. } => Some(waiter),
             _ => None,
         }
+    }
+
+    /// Returns whether a request waits for the upload.
+    pub fn is_requested(self) -> bool {
+        matches!(self.get_waiter(), Some(Waiter::Quorum | Waiter::Holder))
     }
 }
 

@@ -39,6 +39,11 @@ fn send_offer(offers: &mut HintOffers, offer: OfferHints, load: WriteLoad) -> Ve
     granted.map(|(upload, count)| (upload.id.nonce, count * HINT_BYTES)).collect()
 }
 
+/// Returns the bytes that a gateway may send, which has a long backlog of upload 1 and is sending nothing.
+fn count_granted_bytes(offers: &mut HintOffers, load: WriteLoad) -> u64 {
+    send_offer(offers, create_offer(0, &[(1, 9000)]), load).first().map_or(0, |it| it.1)
+}
+
 /// Records `offer` while the disk has no capacity for it.
 fn add_waiting_offer(offers: &mut HintOffers, offer: OfferHints) {
     assert_eq!(send_offer(offers, offer, create_load(4000, true)), []);
@@ -53,23 +58,43 @@ fn find_deferral_backlog(offers: &mut HintOffers) -> Option<Duration> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hints_get_spare_capacity_or_their_share_and_more_while_awaited() {
-    let mut offers = HintOffers::default();
-    let get_granted_bytes = |offers: &mut HintOffers, delay_ms, is_slow| {
-        let load = create_load(delay_ms, is_slow);
-        send_offer(offers, create_offer(0, &[(1, 9000)]), load).first().map_or(0, |it| it.1)
-    };
+async fn hints_get_spare_capacity_or_their_share_of_the_bytes_of_clients() {
     for (delay_ms, is_slow, expected) in
-        [(250, false, 750), (4000, false, 400), (250, true, 750), (4000, true, 0)]
+        [(250, false, 2000), (4000, false, 400), (250, true, 2000), (4000, true, 0)]
     {
-        assert_eq!(get_granted_bytes(&mut offers, delay_ms, is_slow), expected);
+        let (mut offers, load) = (HintOffers::default(), create_load(delay_ms, is_slow));
+        send_offer(&mut offers, create_offer(0, &[(1, 9000)]), create_load(4000, is_slow));
+        offers.record_client_bytes(3600);
+        assert_eq!(count_granted_bytes(&mut offers, load), expected);
     }
-    assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
-    assert_eq!(get_granted_bytes(&mut offers, 0, false), 4000);
-    assert_eq!(get_granted_bytes(&mut offers, 4000, true), 4000);
-    assert_eq!(get_granted_bytes(&mut offers, 60_000, true), MAX_SENDING_COUNT * HINT_BYTES);
-    advance(STALL_THRESHOLD).await;
-    assert_eq!(get_granted_bytes(&mut offers, 4000, false), 400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_hints_leave_half_of_the_queue_that_admits_small_parts() {
+    // 128 of these take 1.6 s.
+    let mut load = create_load(0, false);
+    load.writes.bytes_per_second = 4000;
+    assert_eq!(count_granted_bytes(&mut HintOffers::default(), load), 64 * HINT_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_hints_of_a_quorum_continue_without_credit() {
+    for (timeout, expected) in [(60 * SECOND, [1000, 0, 0]), (Duration::MAX, [1000; 3])] {
+        let mut offers = HintOffers::default();
+        add_waiting_offer(&mut offers, create_offer(0, &[(1, 9000)]));
+        assert!(await_upload(&mut offers, 1, timeout).is_some());
+        let load = create_load(4000, false);
+        assert_eq!([(); 3].map(|()| count_granted_bytes(&mut offers, load)), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unused_credit_does_not_add_up() {
+    let mut offers = HintOffers::default();
+    send_offer(&mut offers, create_offer(0, &[(1, 9000)]), create_load(4000, false));
+    offers.record_client_bytes(1 << 30);
+    let load = create_load(4000, false);
+    assert_eq!([(); 2].map(|()| count_granted_bytes(&mut offers, load)), [2000, 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,6 +109,7 @@ async fn awaited_uploads_go_first_and_then_the_oldest_open_and_the_smallest_publ
     [1, 2].into_iter().for_each(|nonce| offers.start_hint(create_upload(nonce), 0, false));
     let nonces = offers.queue.list_uploads().map(|(_, upload, _)| upload.id.nonce);
     assert_eq!(Vec::from_iter(nonces), [6, 5, 3, 4, 2, 1]);
+    offers.pace.add_credit(400);
     let offer = create_offer(0, &[(1, 100), (2, 200), (3, 900), (5, 50)]);
     assert_eq!(send_offer(&mut offers, offer, create_load(4000, false)), [(5, 50), (3, 300)]);
 }
@@ -93,6 +119,7 @@ async fn only_a_stopping_gateway_passes_the_hints_of_others() {
     for (is_stopping, expected) in [(false, vec![]), (true, vec![(2, 300)])] {
         let mut offers = HintOffers::default();
         add_waiting_offer(&mut offers, create_offer(1, &[(1, 4000)]));
+        offers.pace.add_credit(400);
         let offer = OfferHints { is_stopping, ..create_offer(0, &[(2, 300)]) };
         assert_eq!(send_offer(&mut offers, offer, create_load(4000, false)), expected);
     }
@@ -190,32 +217,62 @@ async fn small_hints_leave_streams_for_awaited_hints_and_for_a_stopping_gateway(
 }
 
 #[tokio::test(start_paused = true)]
-async fn disk_defers_less_than_it_delivers_by_the_share_of_hints() {
-    let mut offers = HintOffers::default();
-    add_waiting_offer(&mut offers, create_offer(0, &[(1, 90_000)]));
-    let (mut granted_bytes, mut deferred_bytes) = (0, 0);
-    for _ in 0..10 {
-        assert!(await_upload(&mut offers, 1, Duration::MAX).is_some());
-        let offer = create_offer(0, &[(1, 90_000 - granted_bytes)]);
-        granted_bytes += send_offer(&mut offers, offer, create_load(0, false))[0].1;
-        while deferred_bytes < granted_bytes && find_deferral_backlog(&mut offers).is_some() {
-            offers.record_deferral(HINT_BYTES);
-            deferred_bytes += HINT_BYTES;
+async fn awaited_hints_slow_the_set_down_by_only_their_share_unless_they_are_urgent() {
+    const SHARD_COUNT: u64 = 900;
+    const CLIENT_BYTES: u64 = SHARD_COUNT * HINT_BYTES;
+    // The expected bytes are those that the disk writes beyond the shards of clients.
+    for (waiter, is_deferred, expected_bytes) in [
+        (Waiter::Holder, true, CLIENT_BYTES / 9),
+        (Waiter::Holder, false, CLIENT_BYTES / 9),
+        (Waiter::Repair, true, CLIENT_BYTES / 9),
+        (Waiter::Repair, false, CLIENT_BYTES / 9 + CLIENT_BYTES),
+    ] {
+        let (mut offers, load) = (HintOffers::default(), create_load(4000, false));
+        add_waiting_offer(&mut offers, create_offer(0, &[(1, 9000)]));
+        assert!(match waiter {
+            Waiter::Repair => offers.prioritize_repair(create_upload(1)),
+            _ => await_upload(&mut offers, 1, 60 * SECOND).is_some(),
+        });
+        // The overdraft comes first.
+        assert_eq!(count_granted_bytes(&mut offers, load), 1000);
+        let mut written_bytes = 0;
+        for _ in 0..SHARD_COUNT {
+            let request = offers.request_deferral(load.writes).expect("the hints lack credit");
+            if is_deferred {
+                offers.record_deferral(HINT_BYTES);
+            } else {
+                offers.record_client_bytes(HINT_BYTES);
+                offers.record_refused_deferral(request, HINT_BYTES);
+                written_bytes += HINT_BYTES;
+            }
+            written_bytes += count_granted_bytes(&mut offers, load);
         }
+        // The credit of each shard is rounded down.
+        let difference = (CLIENT_BYTES + expected_bytes).abs_diff(written_bytes);
+        assert!(difference < SHARD_COUNT, "{waiter:?}, {is_deferred}: {written_bytes} bytes");
     }
-    assert_eq!((granted_bytes, deferred_bytes), (40_000, 36_000 + HINT_BYTES));
 }
 
 #[tokio::test(start_paused = true)]
-async fn repair_gets_the_largest_share_but_neither_defers_shards_nor_delays_a_complete() {
+async fn hints_within_the_overdraft_cause_no_deferral() {
+    for (bytes, expected) in [(1000, None), (1500, Some(3 * SECOND / 2))] {
+        let mut offers = HintOffers::default();
+        add_waiting_offer(&mut offers, create_offer(0, &[(1, bytes), (2, 9000)]));
+        assert!(await_upload(&mut offers, 1, 2 * SECOND).is_some());
+        assert_eq!(find_deferral_backlog(&mut offers), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_is_urgent_but_does_not_delay_a_complete() {
     let mut offers = HintOffers::default();
     let create_backlog = || create_offer(0, &[(1, 9000), (2, 90_000), (3, 200)]);
     add_waiting_offer(&mut offers, create_backlog());
     assert!(offers.prioritize_repair(create_upload(2)));
-    assert_eq!(find_deferral_backlog(&mut offers), None);
+    assert_eq!(find_deferral_backlog(&mut offers), Some(DeferralRequest::URGENT.backlog));
     assert_eq!(await_upload(&mut offers, 3, SECOND), Some(SECOND / 5));
     let granted = send_offer(&mut offers, create_backlog(), create_load(4000, false));
-    assert_eq!(granted, [(3, 200), (2, 1800)]);
+    assert_eq!(granted, [(3, 200), (2, 800)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -32,9 +32,9 @@ const MAX_STREAM_COUNT: u64 = 1024;
 /// While a fault moves from member to member, each has to catch up during the faults of the others.
 /// A larger share would slow the set down once for each member, instead of once for all.
 const MIN_SHARE: f64 = 1.0 / SET_SIZE as f64;
-/// That saving is less likely the longer no member has begun to miss shards. The share is that time
-/// divided by this one.
-const SHARE_GROWTH_TIME: Duration = Duration::from_mins(3);
+/// That saving is less likely the longer no member has begun to miss shards. The share is the square
+/// of that time divided by this one, so it stays small while another fault is likely, and then rises quickly.
+const SHARE_GROWTH_TIME: Duration = Duration::from_mins(2);
 /// The share is also at least the use of the budget by the hints of healthy members, above this
 /// fraction. The set then slows down before hints that can be delivered are evicted.
 const PRESSURE_THRESHOLD: f64 = 0.5;
@@ -140,7 +140,7 @@ impl StoreState {
         let quiet_time = self.outages.compute_quiet_time(recipient);
         let used_bytes = self.count_bytes_of(|_, queue| queue.is_healthy);
         let share = MIN_SHARE
-            .max(quiet_time.div_duration_f64(SHARE_GROWTH_TIME))
+            .max(quiet_time.div_duration_f64(SHARE_GROWTH_TIME).powi(2))
             .max(used_bytes as f64 / self.limit_bytes as f64 - PRESSURE_THRESHOLD);
         ((share * 100.0).round() as u8).min(MAX_HINT_SHARE_PERCENT)
     }

@@ -156,6 +156,7 @@ async fn each_failure_of_a_member_resets_the_share_but_a_deferred_shard_does_not
         store.review_queue(recipient, true, Duration::MAX);
         advance(Duration::from_secs(45)).await;
     }
+    advance(Duration::from_secs(15)).await;
     store.insert_hint(create_recipient(1), create_hint(1, 5), true);
     assert_eq!(build_offer(&store, 0).share_percent, 25);
 }
