@@ -115,6 +115,16 @@ async fn body_with_a_near_deadline_starts_at_a_longer_delay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_bodies_with_near_deadlines_do_not_hide_a_smaller_one_behind_them() {
+    let large = Waiter { size: 2 * BODY_SIZE, ..create_waiter(1, Duration::from_millis(900)) };
+    let mut waiters = vec![large; 40];
+    waiters.push(create_waiter(2, Duration::from_secs(1)));
+    let report: DelayPredictor = Arc::new(|_, _| Duration::from_secs(7));
+    let waits = measure_waits(&SetQueue::default(), &waiters, report).await;
+    assert_eq!(waits[40], 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retry_and_put_object_keep_their_turn_among_the_oldest_uploads() {
     let small = |nonce| Waiter { size: BODY_SIZE / 16, ..create_waiter(nonce, TIMEOUT * 100) };
     let mut waiters = Vec::from_iter((0..400).map(small));

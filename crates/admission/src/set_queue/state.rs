@@ -51,6 +51,8 @@ pub(super) struct QueueState {
     order: VecDeque<TicketId>,
     /// The start of the latest plan, up to its last urgent body whose deadline is near.
     hurried: BTreeSet<TicketId>,
+    /// The bodies in that start which are too large to hurry. They must not hide those behind them.
+    unhurried_count: usize,
     planned_at: Instant,
     planner: DeadlinePlanner,
     /// The size and the grant time of the bodies that no report includes yet.
@@ -69,6 +71,7 @@ impl QueueState {
             waiting: BTreeMap::new(),
             order: VecDeque::new(),
             hurried: BTreeSet::new(),
+            unhurried_count: 0,
             planned_at: now,
             planner: DeadlinePlanner::new(now),
             granted: BTreeMap::new(),
@@ -131,7 +134,7 @@ impl QueueState {
         let mut granted_bytes =
             self.granted.values().fold(0, |sum, &(size, _)| u64::saturating_add(sum, size));
         let (mut grants, mut index) = (Vec::new(), 0);
-        while index < MAX_SKIPPED_BODY_COUNT
+        while index < MAX_SKIPPED_BODY_COUNT + self.unhurried_count
             && let Some(&ticket) = self.order.get(index)
         {
             if let Some(&waiter) = self.waiting.get(&ticket) {
@@ -198,6 +201,7 @@ impl QueueState {
         let hurried_count = self.order.iter().rposition(is_near).map_or(0, |index| index + 1);
         let is_small = |ticket: &&TicketId| planned[ticket].size <= MAX_HURRIED_BODY_SIZE;
         self.hurried = self.order.iter().take(hurried_count).filter(is_small).copied().collect();
+        self.unhurried_count = hurried_count - self.hurried.len();
         let body_time = self.predict_service_time(self.mean_body_bytes);
         let started_count =
             (TARGET_DELAY.div_duration_f64(body_time) as u64).min(MAX_STARTED_BODY_COUNT);
