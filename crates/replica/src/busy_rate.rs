@@ -8,8 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The weight of earlier work falls by a factor of e in this time. Rebuilds on saturated disks end in
-/// bursts, up to 20 s apart.
+/// The weight of earlier work falls by a factor of e in this much later work. Rebuilds on saturated disks
+/// end in bursts, up to 20 s apart.
 const DECAY_TIME: Duration = Duration::from_secs(30);
 /// The rate is unknown after this long without work.
 const MAX_IDLE_TIME: Duration = Duration::from_mins(1);
@@ -30,11 +30,13 @@ impl State {
     fn advance_time(&mut self) {
         let now = Instant::now();
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
-        let weight = (-elapsed.div_duration_f64(DECAY_TIME)).exp();
-        self.weighted_bytes *= weight;
-        self.weighted_seconds *= weight;
         if self.running_count > 0 {
-            self.weighted_seconds += DECAY_TIME.as_secs_f64() * (1.0 - weight);
+            let weight = (-elapsed.div_duration_f64(DECAY_TIME)).exp();
+            self.weighted_bytes *= weight;
+            self.weighted_seconds =
+                self.weighted_seconds * weight + DECAY_TIME.as_secs_f64() * (1.0 - weight);
+        } else if elapsed >= MAX_IDLE_TIME {
+            (self.weighted_bytes, self.weighted_seconds) = (0.0, 0.0);
         }
     }
 }
@@ -109,6 +111,20 @@ mod tests {
         advance(10 * MAX_IDLE_TIME).await;
         run_jobs(&rate, 1, 2).await;
         assert_rate(&rate, 500..520);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_starts_after_a_pause_never_shows_a_tiny_rate() {
+        for (idle_time, expected) in
+            [(MAX_IDLE_TIME * 9 / 10, 1900..2100), (3 * MAX_IDLE_TIME, 0..1)]
+        {
+            let rate = BusyRate::default();
+            run_jobs(&rate, 4, 1).await;
+            advance(idle_time).await;
+            let _guard = rate.start_work();
+            advance(Duration::from_secs(1)).await;
+            assert_rate(&rate, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]
