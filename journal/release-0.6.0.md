@@ -42,7 +42,7 @@ Its first failure had been put down to the script. The known bugs' scripts mostl
 
 The last report has the details. None has been restored.
 
-- `unavailable_objects_cost_few_attempts_...`, which is new, got a tripled bound and a longer deadline after it failed. Its script passes, with 0.26 idle cores.
+- `unavailable_objects_cost_few_attempts_...`, which is new, got a tripled bound and a longer deadline after it failed. Its script passes, with 0.26 idle cores. The test was right, and [has its first values again](bugs/lost_objects_keep_idle_nodes_busy.md).
 - The model of replication gained five exceptions.
 - The tests' helpers for resets add `--omit-keys` after any refusal for too few databases, so they cannot show a wrong refusal.
 - `repeated_copy_names_wrong_source_version` accepts a retry without a version id.

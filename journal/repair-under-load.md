@@ -39,10 +39,30 @@ A backlog did stay level in a variant, in which [a spare copies from a node that
 | A longer window for the old rate | Rejected on paper. A disk that has paused, or whose share has gone to backfill, still has a tiny rate, and status takes the largest time of 2,088 disks |
 | The backlog over repair's share of the disk's rate | Rejected on paper. It is 7 times too long on an idle set, and too short if the sources or the node are the limit |
 | The slope of the cluster's backlog | Rejected on paper. Status keeps no history, and the sum falls faster than the backlog of the last disk |
-| One rate for hints and rebuilds | The old way. While hints ran, it gave 60 s where 260 s remained |
+| One rate for hints and rebuilds | The old way. Hints get up to half of a disk, so that rate is up to 4 times too high until they end |
 | **Two rates, each over the time in which such work was running** | Chosen. A pause does not count, and a stall does. It needs no rule for the start or the end of a repair |
 
 Our first version omitted the shards that were being written, and so gave 14 s for 35 s near the end. The simulation's test found that.
+The second let the earlier work decay during a pause too. When hints resumed after minutes, their first seconds divided what was left of it: 16 bytes a second, and 8 hours for 58 s.
+Only a real run showed that. Weights now decay only during work, and a pause of a minute discards them.
+
+## Measurements
+
+Each row is one run on two cores, of which the nodes used 0.5 to 1.0. "Unoptimized" builds could run only one set there. A single set has one node in each rack, so its spare takes over after 80 s instead of 30.
+Times count from the first sample after the restart. The estimates are those from 30 s after it until 30 s before the end.
+
+| Build | Sets | Missing shards | Repaid in | Limit | Goodput | Estimate over the true time | Outside a factor of 2 |
+|---|---|---|---|---|---|---|---|
+| 0.5.0, release | 3 | 630 | 231 s | 305 s | 71% | 0 to 0.87 | 8 of 17 |
+| The second version, unoptimized | 1 | 330 | 279 s | 401 s | 67% | 0.61 to 0.93, and once 493 | 1 of 21 |
+
+Goodput is 88% without a fault, so ingest loses what the lacking disk gains. The estimate was lowest in the first minute, in which repair ran at up to 1.9 shards a second.
+
+### What is not measured
+
+- The last change of the rates has only its unit test. No run has had the final build, more than 3 sets, or alternating builds.
+- Delegated rebuilds have run only in the simulation, so their gain below is arithmetic.
+- The refills of modelled hard disks and `repair_at_peak.py` were not repeated. No weight, window or budget has changed, and one set alone never delegates.
 
 ## The memory of a dense node
 

@@ -281,6 +281,8 @@ def run_experiment(site: LocalSite, stack: contextlib.ExitStack) -> bool:
     stack.callback(load.kill)
     sampler = Sampler(site, time.time())
     arguments = (site, sampler.start_time, lost_name, rack_names)
+    errors: list[threading.ExceptHookArgs] = []
+    threading.excepthook = errors.append
     faults = threading.Thread(target=apply_faults, args=arguments, daemon=True)
     faults.start()
 
@@ -290,6 +292,8 @@ def run_experiment(site: LocalSite, stack: contextlib.ExitStack) -> bool:
             raise RuntimeError(f"barrow bench exited with status {load.returncode}")
         sleep_until(sampler.start_time + sampler.second + SAMPLE_INTERVAL_S)
         have_faults_ended = not faults.is_alive()
+        if errors:
+            raise RuntimeError("a fault could not be applied") from errors[0].exc_value
         row = sampler.record_row()
         rows += [row] if have_faults_ended else []
     meets_targets = report_recovery(rows, options)
