@@ -171,6 +171,10 @@ pub fn describe_drain(drain: &DrainStatus) -> String {
         (None, None) if copy.is_finished => {
             return format!("{target} has its shards, and is about to take over");
         }
+        (None, None) if copy.completed_fraction >= 1.0 => {
+            let copied = format_bytes(copy.copied_bytes);
+            return format!("{copied} copied to {target}, which now gets the shards that are new");
+        }
         (None, None) => {}
     }
     let remaining = copy.remaining_seconds.map(|seconds| {
@@ -178,7 +182,7 @@ pub fn describe_drain(drain: &DrainStatus) -> String {
     });
     format!(
         "{:.0}% done, {} copied to {target}{}",
-        100.0 * copy.completed_fraction,
+        (100.0 * copy.completed_fraction).floor(),
         format_bytes(copy.copied_bytes),
         remaining.unwrap_or_default()
     )

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -23,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::copy_garbage::delete_copied_garbage;
+use super::pass_progress::PassProgress;
 use crate::maintained::MaintainedReplica;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,8 +58,8 @@ pub(super) struct DrainCopy<'a> {
 struct MissingShard {
     upload: UploadRef,
     part: PartInfo,
-    /// The share of the pass's uploads that is done with this shard.
-    pass_fraction: f64,
+    /// Its share of the pass's uploads.
+    pass_share: f64,
 }
 
 impl<'a> DrainCopy<'a> {
@@ -149,15 +149,15 @@ impl<'a> DrainCopy<'a> {
     async fn run_pass(&self) -> Result<(), CopyError> {
         let source = &self.copier.find_source(self.drain.source).await?;
         let uploads = self.list_uploads(source).await?;
-        let (published, first_copy) = (&Mutex::default(), &OnceLock::new());
+        let (published, pass) = (&Mutex::default(), &Mutex::default());
         let list_batch = |start: usize| {
             let batch = start..uploads.len().min(start + BATCH_UPLOAD_COUNT.get());
-            self.list_missing_shards(source, &uploads, batch, published)
+            self.list_missing_shards(source, &uploads, batch, published, pass)
         };
         let starts = stream::iter((0..uploads.len()).step_by(BATCH_UPLOAD_COUNT.get()));
         let batches = starts.then(list_batch).boxed();
         let shards = batches.map_ok(|shards| stream::iter(shards).map(Ok)).try_flatten().boxed();
-        let copy_shard = |shard| self.copy_shard(source, shard, first_copy);
+        let copy_shard = |shard| self.copy_shard(source, shard, pass);
         shards.try_for_each_concurrent(MAX_PIPELINE_SHARD_COUNT, copy_shard).await?;
         self.finished_uploads.lock().extend(published.lock().drain(..));
         Ok(())
@@ -186,6 +186,7 @@ impl<'a> DrainCopy<'a> {
         uploads: &[UploadRef],
         batch: Range<usize>,
         published: &Mutex<Vec<UploadRef>>,
+        pass: &Mutex<PassProgress>,
     ) -> Result<Vec<MissingShard>, CopyError> {
         let list_upload = |index: usize| async move {
             let upload = uploads[index];
@@ -201,20 +202,20 @@ impl<'a> DrainCopy<'a> {
         let lists = stream::iter(batch.clone()).map(list_upload).buffered(LISTING_CONCURRENCY);
         let mut shards = lists.boxed().try_concat().await?;
         shards.sort_unstable();
-        let uploads_per_shard = batch.len() as f64 / shards.len() as f64;
-        let describe_shard = |(count, (_, upload, part))| {
-            let upload_count = batch.start as f64 + f64::from(count) * uploads_per_shard;
-            MissingShard { upload, part, pass_fraction: upload_count / uploads.len() as f64 }
-        };
-        Ok((1u32..).zip(shards).map(describe_shard).collect())
+        let batch_share = batch.len() as f64 / uploads.len() as f64;
+        if shards.is_empty() {
+            pass.lock().record_skipped_uploads(batch_share);
+        }
+        let pass_share = batch_share / shards.len() as f64;
+        let describe_shard = |(_, upload, part)| MissingShard { upload, part, pass_share };
+        Ok(shards.into_iter().map(describe_shard).collect())
     }
 
-    /// `first_copy` gets the time and the fraction at which the pass has copied its first shard.
     async fn copy_shard(
         &self,
         source: &OldDisk,
-        MissingShard { upload, part, pass_fraction }: MissingShard,
-        first_copy: &OnceLock<(Instant, f64)>,
+        MissingShard { upload, part, pass_share }: MissingShard,
+        pass: &Mutex<PassProgress>,
     ) -> Result<(), CopyError> {
         if self.copier.disk.get_report().is_full {
             // Every pass would otherwise read shards that it cannot store.
@@ -224,12 +225,7 @@ impl<'a> DrainCopy<'a> {
         let _permits = self.pipeline.acquire_many(length.min(MIN_PIPELINE_BYTES) as u32).await;
         let result = self.copier.copy_shard(source, upload, part).await;
         let copied_bytes = skip_damage(result.map(|()| length))?;
-        let &(first_time, first_fraction) =
-            first_copy.get_or_init(|| (Instant::now(), pass_fraction));
-        let remaining_seconds = (pass_fraction > first_fraction).then(|| {
-            let remaining_ratio = (1.0 - pass_fraction) / (pass_fraction - first_fraction);
-            (first_time.elapsed().as_secs_f64() * remaining_ratio) as u64
-        });
+        let (pass_fraction, remaining_seconds) = pass.lock().record_copied_shard(pass_share);
         self.record_success(|progress| {
             progress.copied_bytes += copied_bytes;
             progress.completed_fraction = progress.completed_fraction.max(pass_fraction);

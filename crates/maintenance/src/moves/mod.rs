@@ -27,6 +27,7 @@ mod copy_garbage;
 pub(crate) mod coverage;
 mod drain_steps;
 mod mover;
+mod pass_progress;
 mod planner;
 mod record;
 mod report;
