@@ -246,7 +246,7 @@ fn complete_replaces_a_tenth_holder_that_does_not_store_the_manifest() -> Result
         let (is_held_back, is_replaced) =
             (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
         let flag = is_replaced.clone();
-        delay_calls(workload.world, move |_, call| match (&*call.method, call.address?.member) {
+        delay_calls(workload.world, move |_, call| match (call.method, call.address?.member) {
             (ReadInventory::METHOD, 10..) if !is_held_back.load(Relaxed) => Some(2 * SECOND),
             (StoreManifest::METHOD, 9) => {
                 Some(20 * SECOND).inspect(|_| is_held_back.store(true, Relaxed))
