@@ -358,3 +358,58 @@ Status never said that repair could not finish, but its estimate jumped between 
 | A rolling restart beside stalls: goodput | 85% | 85.5, **84.8**, 86.6% | 2, 5 and 4 of the 36 nodes restarted under load |
 | Its masters with 11 or 12 holders | 95% | 99.1, 98.9, 98.8% | |
 | A destroyed node, a rack and a power loss | Nothing lost, only the power loss fails masters, and 12 holders without a command | Met in 4 of 4 runs | 12 holders returned only after the load had ended |
+
+## With hints that are paced by credit
+
+The [question](hint-credit.md#the-questions-for-larger-machines) was where the time goes with this release, and whether the build or the machines caused the last one's retries and masters with 9 holders.
+"New" is a build of 0.6.0 with [that change](hint-credit.md), and without the later ones of repair and moves. It alternated with f655f211 on the same machines, which have the earlier sizes. There is no run of 0.6.0 without the change.
+No master failed in the six runs, and all 29,448 read back exactly.
+
+**The common start took 185 s, and 184 s with 0.5.0. The limit is 108 s**, or 146 s for the set that got the most bytes. That set had 160 s of work in the run of 0.5.0, which drew other sizes.
+
+| Second in which had finished, new and 0.5.0 | Half | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Clients: Create | 3, 3 | 4, 5 | 9, 9 | 5, 4 s |
+| Clients: all parts | 98, 93 | 136, 132 | 172, 181 | 36, 49 s |
+| Clients: Complete | 99, 94 | 138, 134 | 185, 184 | 47, 50 s |
+| Sets | 126, 122 | 154, 151 | 185, 184 | 31, 33 s |
+
+| Request, with retries | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create | 2.4, 2.3 s | 7.9, 8.7 s | 8.3, 8.8 s |
+| Part | 16, 15 s | 29, 29 s | 55, 55 s |
+| Complete | 0.7, 0.8 s | 14, 11 s | 19, 14 s |
+| Range read of 1 MiB | 0.5, 0.5 s | 3.5, 3.0 s | 17, 9 s |
+
+| Up to second 138 of the new build, mean of the 35 nodes | Measured |
+|---|---|
+| Computing | 1.6 of 6 cores, or 44 ms for each part. The hosts were idle for 45% of the time, and the worst for 23% |
+| Sending | 59 MB/s sent and 95 MB/s received |
+| On disk | A set with 5 to 12 masters ran at 90 to 91% of its roofline. 15% of the disks had nothing queued |
+| A part waits for its set or a permit | 12.2 of its 16 s. 136 of 154 permits were in use |
+| A part holds its permit | 3.8 s, mostly in the disks' queues |
+
+**Why the last were last.** The last 17 sets had 129 s of work against 109 s, and ran at 78% against 88%.
+
+| Set | Masters | Work | Its rate | Last part | Last Complete |
+|---|---|---|---|---|---|
+| The last four | 12, 10, 12, 11 | 138, 105, 141, 127 s | Between 48 and 99% in each 10 s, as under a moving fault | 170, 166, 172, 160 s | 185, 180, 178, 176 s |
+| The two fullest | 12, 13 | 146, 145 s | 89 to 100% | 158, 159 s | 158, 160 s |
+
+**So 160 s is the time of the fullest set without any fault**, and the sizes of masters are unknown at Create. A set with a moving fault ends later whenever it draws more than the mean. Its last Completes then take 6 to 16 s for the holders that it owes.
+Five sets got no master in the new build's run. One machine failed its health check in the first seconds, and we suspect that they lacked a quorum without it. The steady runs used every set.
+
+| `dense-steady`, with faults of seeds 1 and 2 | New | 0.5.0 |
+|---|---|---|
+| Goodput | 91.6, 92.0% | 91.7, 91.8% |
+| That of the slowest 20 sets; of the others | 73.9, 76.9%; 93.9, 93.9% | 75.5, 74.3%; 93.8, 94.1% |
+| Masters with 9 holders, of about 6,400 | 32, 11 | 31, 17 |
+| With 10 | 649, 836 | 571, 719 |
+| Failed attempts, of 276,000 | 455, 419 | 521, 421 |
+| Complete: slowest 1%; slowest | 13, 13 s; 27, 26 s | 12, 11 s; 16, 18 s |
+| Deferred shards of a node each second | 1.5, 2.1 | 3.9, 4.4 |
+
+**The machines caused the bad runs of 0.5.0.** Here it has 0.3 to 0.5% of masters with 9 holders instead of 1.8%, and half of the failed attempts.
+
+**The change gains nothing at this site.** The other sets are at the limit of 94%, so 93% needs 86% from the 20 with a moving fault. One set with the same short masters reaches 87% alone, and 74% beside a dead disk.
+Here a third of the sets have a disk on the lost machine, and all have late writes. We did not separate those causes. A set with three bad disks cannot give a master more than 9 holders, so "none with 9" would need placement to avoid it.
