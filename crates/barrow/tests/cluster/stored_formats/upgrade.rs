@@ -131,7 +131,7 @@ async fn members_move_after_the_upgrade() -> Result<()> {
     }
     cluster.wait_until_healthy().await?;
     cluster.run_command(&["admin", "drain", "node3/disk0", "node4/disk0", "--wait"]).await?;
-    cluster.run_command(&["admin", "create-sets", "--wait"]).await?;
+    cluster.run_command(&["admin", "create-sets", "--keep-spares=0", "--wait"]).await?;
     load.verify_masters(&client).await?;
     cluster.wait_until_healthy().await?;
     let expected = VisibleState::read_from(&client).await?;
