@@ -65,7 +65,10 @@ is an optional field of the move record, which only commands read. A reset that 
 The phase with moves destroyed at most one drive of a set, its refills took milliseconds, and its oracle saw only the
 members. The seeds from 3,000,000,000 pause repair, and count the different shards on every drive after each outage,
 unmount, drain or loss. The first 24 pass. With the forwarded reads removed, or with an unmounted disk taken for an empty one,
-the second seed fails. With former shards ignored for parts, the fourth does. Resets and full disks are not in this phase.
+the second seed fails. With former shards ignored for parts, the fourth does.
+
+The seeds from 4,000,000,000 drain disks beside full drives, and reset the set during a drain. One disk at a time is then absent during `delete-lost` and
+the check of `erase-retired`, and salvage must restore whatever the drives have. With silent spares ignored, the third seed fails.
 
 ## Changed tests
 

@@ -15,6 +15,7 @@
 //! | `lost_sets` | A final phase that loses, resets and salvages whole sets | |
 //! | `moves` | A final phase in which members move to spares | |
 //! | `slow_refills` | A phase in which members move again before their spares are filled | |
+//! | `interrupted_drains` | A phase in which drains meet full drives and a reset | |
 //! | `run` | The phases of a seed | |
 //!
 //! Each seed draws its own cluster, small limits and subset of the operations, and each of its
@@ -25,6 +26,7 @@ mod batch;
 mod checks;
 mod client;
 mod faults;
+mod interrupted_drains;
 mod lost_sets;
 mod model;
 mod moves;
@@ -39,4 +41,4 @@ mod world;
 
 pub use batch::{Batch, BatchResult, list_branches_by_hit_count};
 pub use model::get_undecided_search_count;
-pub use run::{FIRST_SLOW_REFILL_SEED, SURVIVOR_SEEDS, run_seed};
+pub use run::{FIRST_INTERRUPTED_DRAIN_SEED, FIRST_SLOW_REFILL_SEED, SURVIVOR_SEEDS, run_seed};

@@ -28,6 +28,7 @@ use crate::checks::survivors::check_eight_survivors;
 use crate::checks::write_delay::check_write_delay;
 use crate::checks::wrong_shards::check_wrong_shards;
 use crate::faults::inject_faults;
+use crate::interrupted_drains::check_interrupted_drains;
 use crate::lost_sets::check_lost_sets;
 use crate::model::Key;
 use crate::moves::check_moves;
@@ -54,6 +55,8 @@ pub const SURVIVOR_SEEDS: Range<u64> = 1_000_000_000..1_000_000_300;
 const FIRST_MOVE_SEED: u64 = 2_000_000_000;
 /// The seeds from this one on have no rounds, and move members faster than repair fills them.
 pub const FIRST_SLOW_REFILL_SEED: u64 = 3_000_000_000;
+/// The seeds from this one on have no rounds, and drain disks beside full drives and during a reset.
+pub const FIRST_INTERRUPTED_DRAIN_SEED: u64 = 4_000_000_000;
 
 const ROUND_WINDOWS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30)];
@@ -103,6 +106,9 @@ async fn run_phases<'a>(workload: &'a Workload<'a>, seed: u64) -> Result<()> {
     let is_survivor_seed = SURVIVOR_SEEDS.contains(&seed);
     let (world, random) = (workload.world, &workload.world.random);
     prepare_cluster(workload).await?;
+    if seed >= FIRST_INTERRUPTED_DRAIN_SEED {
+        return Box::pin(check_interrupted_drains(workload)).await;
+    }
     if seed >= FIRST_SLOW_REFILL_SEED {
         Box::pin(check_slow_refills(workload)).await?;
         return workload.check_replies();

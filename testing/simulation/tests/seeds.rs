@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Once;
 
 use barrow_simulation::{
-    Batch, FIRST_SLOW_REFILL_SEED, SURVIVOR_SEEDS, get_undecided_search_count,
-    list_branches_by_hit_count, run_seed,
+    Batch, FIRST_INTERRUPTED_DRAIN_SEED, FIRST_SLOW_REFILL_SEED, SURVIVOR_SEEDS,
+    get_undecided_search_count, list_branches_by_hit_count, run_seed,
 };
 use rayon::prelude::*;
 
@@ -13,6 +13,7 @@ const SEED_COUNT: u64 = 200;
 /// Each change of the code reshuffles what the seeds do, so a branch may need more of them.
 const MAX_SEED_COUNT: u64 = 2000;
 const SLOW_REFILL_SEED_COUNT: u64 = 24;
+const INTERRUPTED_DRAIN_SEED_COUNT: u64 = 10;
 const ADDED_SEED_COUNT: u64 = 50;
 /// 1% of the 500 seeds that the tests of this file run at least.
 const MAX_UNDECIDED_SEARCH_COUNT: u64 = 5;
@@ -50,6 +51,12 @@ fn eight_survivors_serve_every_object() {
 #[test]
 fn moves_hide_no_shard_while_refills_are_slow() {
     check_seeds(FIRST_SLOW_REFILL_SEED..FIRST_SLOW_REFILL_SEED + SLOW_REFILL_SEED_COUNT);
+}
+
+#[test]
+fn drains_lose_nothing_beside_full_drives_and_resets() {
+    let first_seed = FIRST_INTERRUPTED_DRAIN_SEED;
+    check_seeds(first_seed..first_seed + INTERRUPTED_DRAIN_SEED_COUNT);
 }
 
 #[test]
