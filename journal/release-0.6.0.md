@@ -30,13 +30,11 @@ Its first failure had been put down to the script. The known bugs' scripts mostl
 
 ## Not done or not measured
 
-- Moves: one condition of a disk, relayed surveys and one decision for the mover and status. Most open bugs of drains wait for that.
-  The time to 12 holders after a node of 60 disks dies. The simulation's new phase has no resets or full disks, and a few hundred seeds have run instead of 3,000.
+- Moves: the time to 12 holders after a node of 60 disks dies. A few hundred seeds of the phases with moves have run, instead of 3,000.
 - Replication: the rates of `tools/rig/replication.py`. The model in `crates/delivery` is seeded and not exhaustive, and caught 6 of 9 mutations before it was strengthened.
 - Admission: the real SDKs for Rust and C++ and the CRT client at a peak. Only imitations have run. `run.py --profile cpu`, and the sweep.
 - Quotas, the dashboard and the contradictions of the manual are untouched.
 - The new tests of the write path and of resets were not seen to fail without their fixes.
-- A nearly full disk with a corrupt database: delete the `.corrupt` file when the catch-up gets `Full` and 8 peers serve.
 
 ## Tests that became weaker
 
@@ -44,7 +42,6 @@ The last report has the details. None has been restored.
 
 - `unavailable_objects_cost_few_attempts_...`, which is new, got a tripled bound and a longer deadline after it failed. Its script passes, with 0.26 idle cores. The test was right, and [has its first values again](bugs/lost_objects_keep_idle_nodes_busy.md).
 - The model of replication gained five exceptions.
-- The tests' helpers for resets add `--omit-keys` after any refusal for too few databases, so they cannot show a wrong refusal.
 - `repeated_copy_names_wrong_source_version` accepts a retry without a version id.
 
 ## Build times on 8 cores
