@@ -323,7 +323,7 @@ impl AdminApi {
 
     fn describe_failures(&self, failures: Vec<(NodeId, CallError)>) -> NodeFailures {
         let describe_failure =
-            |(node, error)| format!("{}: {error}", self.node.cluster.get_map().get_node(node).name);
+            |(node, error)| format!("{}: {error}", self.node.cluster.get_map().get_node_name(node));
         failures.into_iter().map(describe_failure).collect()
     }
 }

@@ -91,7 +91,7 @@ impl Delivery {
         call: &AttemptDelivery,
     ) -> Option<DeliveryResult<()>> {
         let cluster = &self.gateway.cluster;
-        let describe = |reason| format!("{reason} (on {})", cluster.get_map().get_node(node).name);
+        let describe = |reason| format!("{reason} (on {})", cluster.get_map().get_node_name(node));
         let error = loop {
             break match cluster.call_node(node, call).await.ok()? {
                 AttemptProgress::Running => continue,

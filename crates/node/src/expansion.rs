@@ -131,10 +131,7 @@ impl Node {
         let ask_node = |node| async move {
             // A node that is down gives no verdict.
             let Ok(Err(cause)) = self.cluster.call_node(node, call).await else { return Ok(()) };
-            Err(JoinError::Unreachable {
-                caller: self.cluster.map.get_node(node).name.clone(),
-                cause,
-            })
+            Err(JoinError::Unreachable { caller: self.cluster.map.get_node_name(node), cause })
         };
         try_join_all((0..call.first_node.0).map(NodeId).map(ask_node)).await.map(drop)
     }

@@ -46,7 +46,7 @@ impl NodeHandler<GetNodeStatus> for Node {
         join_all(openings.iter().map(|opening| opening.check_external_changes())).await;
         let (unreachable, map) =
             (self.cluster.list_unreachable_nodes().await, self.cluster.get_largest_map());
-        let get_name = |node| map.get_node(node).name.clone();
+        let get_name = |node| map.get_node_name(node);
         JsonReport::new(&NodeStatus {
             unreachable_nodes: unreachable.into_iter().map(get_name).collect(),
             late_nodes: self.cluster.list_late_nodes().into_iter().map(get_name).collect(),

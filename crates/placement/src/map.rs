@@ -155,6 +155,12 @@ impl ClusterMap {
         self.nodes.get(node.0 as usize)
     }
 
+    /// A record or a member can name a node of an expansion that this map still lacks.
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        self.find_layout(node)
+            .map_or_else(|| format!("added node {}", node.0), |it| it.name.clone())
+    }
+
     pub fn find_node(&self, name: &str) -> Option<NodeId> {
         self.list_nodes().find(|&node| self.get_node(node).name == name)
     }
@@ -164,7 +170,7 @@ impl ClusterMap {
     pub fn get_disk_name(&self, disk: DiskId) -> String {
         // A member may have moved to a node of an expansion that this map lacks.
         let Some(node) = self.find_layout(disk.node) else {
-            return format!("added node {}/directory {}", disk.node.0, disk.index);
+            return format!("{}/directory {}", self.get_node_name(disk.node), disk.index);
         };
         match usize::from(disk.index).checked_sub(node.disk_count) {
             Some(spare_index) => format!("{}/spare{spare_index}", node.name),

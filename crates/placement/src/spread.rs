@@ -82,10 +82,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn disk_of_a_later_expansion_is_rated() {
+    fn disk_of_a_later_expansion_is_rated_and_its_node_has_a_name() {
         let map = ClusterMap::new_uniform(ClusterId([0; 16]), 12, 1).unwrap();
         let mut disks = *map.get_members(SetId(0));
         disks[0] = DiskId { node: NodeId(12), index: 0 };
         assert_eq!(map.rate_fit(SetId(0), &disks, disks[0]), Fit::KeepsTolerance);
+        assert_eq!(map.get_node_name(disks[0].node), "added node 12");
     }
 }

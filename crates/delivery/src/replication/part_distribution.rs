@@ -79,7 +79,7 @@ impl QueueRun<'_> {
                 PartFailure::Failed(reason) | PartFailure::Silent(reason) => {
                     mark_rare_branch!("a part of a copy fails on one node");
                     nodes.retain(|&other| other != node);
-                    let name = cluster.get_map().get_node(node).name.clone();
+                    let name = cluster.get_map().get_node_name(node);
                     TargetError::Failed(format!("part {} on {name}: {reason}", part_index + 1))
                 }
             };

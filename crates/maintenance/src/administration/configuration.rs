@@ -39,7 +39,7 @@ impl Administration {
     async fn fetch_config_summaries(&self) -> NodeSummaries {
         let fetch_summary = |node| async move {
             let summary = self.cluster.call_node(node, &GetConfigSummary).await.ok()?;
-            Some((self.cluster.get_map().get_node(node).name.clone(), summary))
+            Some((self.cluster.get_map().get_node_name(node), summary))
         };
         join_all(self.cluster.get_map().list_nodes().map(fetch_summary))
             .await

@@ -177,7 +177,7 @@ impl Administration {
             })
         };
         let disks = self.cluster.list_roles(node).into_iter().map(describe_disk).collect();
-        NodeStatus { name: map.get_node(node).name.clone(), disks, ..status }
+        NodeStatus { name: map.get_node_name(node), disks, ..status }
     }
 
     async fn fetch_node_status(&self, node: NodeId) -> Result<NodeStatus, CallError> {

@@ -75,7 +75,7 @@ impl Administration {
             format!(
                 "{} needs {delivery_time:.0?} to deliver the shards that disks have missed, which is \
                  over half of cluster.drain_timeout ({drain_timeout:?})",
-                self.cluster.get_map().get_node(node).name
+                self.cluster.get_map().get_node_name(node)
             )
         })
     }

@@ -174,7 +174,7 @@ impl Administration {
                     "an open upload of set {} may need the shards on {}; bring that node back, or \
                      abort the uploads that `barrow admin at-risk` lists",
                     set.0,
-                    survey.map.get_node(node).name
+                    survey.map.get_node_name(node)
                 )
             })
         };
@@ -288,7 +288,7 @@ fn plan_removal(
         } else {
             return None;
         };
-        Some(format!("{} {reason}", map.get_node(node).name))
+        Some(format!("{} {reason}", map.get_node_name(node)))
     };
     let remaining = nodes.iter().filter(|node| !record.removed_nodes.contains(node));
     let reasons = Vec::from_iter(remaining.filter_map(find_obstacle));

@@ -266,7 +266,7 @@ impl Administration {
             timers.end_drain_timers(&record);
         }
         if is_silence_confirmed == Some(false) {
-            let names = survey.silent_nodes.iter().map(|&node| &*survey.map.get_node(node).name);
+            let names = survey.silent_nodes.iter().map(|&node| survey.map.get_node_name(node));
             return Err(MoverError::BrokenLink { silent_nodes: Vec::from_iter(names).join(", ") });
         }
         Ok(())

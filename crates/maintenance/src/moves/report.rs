@@ -107,11 +107,11 @@ impl Administration {
                 .values()
                 .map(|drain| describe_drain(survey, drain, obstacles))
                 .collect(),
-            drained_nodes: drained_nodes.map(|node| map.get_node(node).name.clone()).collect(),
+            drained_nodes: drained_nodes.map(|node| map.get_node_name(node)).collect(),
             departures: moves.filter_map(|entry| describe_departure(survey, entry)).collect(),
             uncovered_nodes: uncovered_nodes
                 .into_iter()
-                .map(|node| map.get_node(node).name.clone())
+                .map(|node| map.get_node_name(node))
                 .collect(),
             concentrated_disks: concentrated.map(|member| map.get_disk_name(member.disk)).collect(),
         }

@@ -245,7 +245,7 @@ impl Administration {
             );
         }
         for &node in plan.removed_nodes.difference(&survey.record.removed_nodes) {
-            audit_layout_change("remove_node", &survey.map.get_node(node).name);
+            audit_layout_change("remove_node", survey.map.get_node_name(node));
         }
         self.survey_nodes(&survey.map, plan).await;
         Ok(())

@@ -168,7 +168,7 @@ pub(super) fn describe_location(cluster: &Cluster, disk: &OldDisk) -> String {
     let map = cluster.get_largest_map();
     match &disk.volume {
         &OldVolume::Position(index) => map.get_disk_name(DiskId { node: disk.node, index }),
-        OldVolume::Path(path) => format!("{}:{path}", map.get_node(disk.node).name),
+        OldVolume::Path(path) => format!("{}:{path}", map.get_node_name(disk.node)),
     }
 }
 

@@ -117,7 +117,7 @@ impl Administration {
         for (node, reply) in nodes.into_iter().zip(join_all(replies).await) {
             match reply.and_then(|disks| disks.map_err(CallError::from)) {
                 Ok(disks) => result.disks.extend(disks),
-                Err(error) => result.failures.push(format!("{}: {error}", map.get_node(node).name)),
+                Err(error) => result.failures.push(format!("{}: {error}", map.get_node_name(node))),
             }
         }
         result

@@ -69,7 +69,7 @@ impl Survey {
     fn check_programs(&self, version: u16) -> Result<(), UpgradeError> {
         let older = self.reports.iter().find(|(_, report)| report.newest < version);
         older.map_or(Ok(()), |(&node, _)| {
-            Err(UpgradeError::OlderProgram { node: self.map.get_node(node).name.clone(), version })
+            Err(UpgradeError::OlderProgram { node: self.map.get_node_name(node), version })
         })
     }
 
@@ -131,7 +131,7 @@ impl Cluster {
         survey.check_programs(self.versions.get_newest_version())?;
         let mut absent_nodes = survey.list_absent_nodes().into_iter();
         if let Some(node) = absent_nodes.find(|&node| !self.is_node_removed(node)) {
-            return Err(UpgradeError::AbsentNode { node: survey.map.get_node(node).name.clone() });
+            return Err(UpgradeError::AbsentNode { node: survey.map.get_node_name(node) });
         }
         self.raise_version(ABSENCE_TIMEOUT).await
     }
