@@ -21,7 +21,9 @@ Its first failure had been put down to the script. The known bugs' scripts mostl
 
 | Fix | Cost |
 |---|---|
-| [Bounded deferral](bounded-deferral.md) | `moving-slow` fell from 76 to 73%. `healthy` is about 2 points lower, without a known cause |
+| [Hints by credit](hint-credit.md) | Under a moving fault, short masters have 10 holders instead of 11 more often, and a long one can wait a minute in Complete |
+| `expand --as-spares` keeps the spares of existing nodes | Forming sets of them needs `--keep-spares` |
+| Copies with many metadata entries | Every request may have 700 headers |
 | Listings wait for a set | During an outage their 503 comes after 25 s |
 | The profile of aiobotocore | Its requests get `SlowDown` after 10 s instead of 50 s |
 | [Short timeouts](short-timeouts.md) | Beyond 75 s of backlog, the SDK for C++ gets only what other clients leave |
@@ -32,17 +34,21 @@ Its first failure had been put down to the script. The known bugs' scripts mostl
 
 - Moves: the time to 12 holders after a node of 60 disks dies. A few hundred seeds of the phases with moves have run, instead of 3,000.
 - Replication: the rates of `tools/rig/replication.py`. The model in `crates/delivery` is seeded and not exhaustive, and caught 6 of 9 mutations before it was strengthened.
-- Admission: the real SDKs for Rust and C++ and the CRT client at a peak. Only imitations have run. `run.py --profile cpu`, and the sweep.
-- Quotas, the dashboard and the contradictions of the manual are untouched.
+- Admission: the real SDKs for Rust and C++ and the CRT client at a peak. Only imitations have run.
+- No tester has tried the second wave of fixes: hints by credit, retention stamps, relayed surveys, silent spares, delegated rebuilds, the estimate of repair, clocks across sets, quotas and the dashboard's token.
+- `salvage --export` overflows a worker's stack without optimization. Its margin in a release build is unknown.
+- `listings_wait_for_a_short_outage...` has failed once for lack of CPU time.
 - The new tests of the write path and of resets were not seen to fail without their fixes.
 
-## Tests that became weaker
+## Changed tests
 
-The last report has the details. None has been restored.
+The four checks that the first fixes had weakened are restored, except for [four narrowed or kept exceptions](replication-stamps.md) of the replication model. Nobody but their authors has checked these changes:
 
-- `unavailable_objects_cost_few_attempts_...`, which is new, got a tripled bound and a longer deadline after it failed. Its script passes, with 0.26 idle cores. The test was right, and [has its first values again](bugs/lost_objects_keep_idle_nodes_busy.md).
-- The model of replication gained five exceptions.
-- `repeated_copy_names_wrong_source_version` accepts a retry without a version id.
+- The replication model has two new exceptions, for a shorter retention that overtakes a longer one.
+- The simulation's check of the order of copies accepts falling version ids if real time proves the order. Seed 6200077 was not run again.
+- `dead_node_keeps_members_with_recommended_spares` has 5 spares for each node, as the runbook now does. The scripts of backups and of the retirement follow the new procedures.
+- `members_move_after_the_upgrade` passes `--keep-spares=0`.
+- [The tests of hints](hint-credit.md#changed-tests).
 
 ## Build times on 8 cores
 

@@ -48,19 +48,20 @@ Only a real run showed that. Weights now decay only during work, and a pause of 
 
 ## Measurements
 
-Each row is one run on two cores, of which the nodes used 0.5 to 1.0. "Unoptimized" builds could run only one set there. A single set has one node in each rack, so its spare takes over after 80 s instead of 30.
+The first two rows are one run each on two cores, of which the nodes used 0.5 to 1.0. "Unoptimized" builds could run only one set there. A single set has one node in each rack, so its spare takes over after 80 s instead of 30.
 Times count from the first sample after the restart. The estimates are those from 30 s after it until 30 s before the end.
 
 | Build | Sets | Missing shards | Repaid in | Limit | Goodput | Estimate over the true time | Outside a factor of 2 |
 |---|---|---|---|---|---|---|---|
 | 0.5.0, release | 3 | 630 | 231 s | 305 s | 71% | 0 to 0.87 | 8 of 17 |
 | The second version, unoptimized | 1 | 330 | 279 s | 401 s | 67% | 0.61 to 0.93, and once 493 | 1 of 21 |
+| The final one, release, on 8 cores | 12 | 2,535 | 254 s | 338 s | 71% | 0.81 to 1.48 | 0 of 19 |
 
 Goodput is 88% without a fault, so ingest loses what the lacking disk gains. The estimate was lowest in the first minute, in which repair ran at up to 1.9 shards a second.
 
 ### What is not measured
 
-- The last change of the rates has only its unit test. No run has had the final build, more than 3 sets, or alternating builds.
+- No run has had more than 12 sets, or alternating builds. In that run, 124 of 763 masters used up their attempts, and the errors that it printed are refused connections.
 - Delegated rebuilds have run only in the simulation, so their gain below is arithmetic.
 - The refills of modelled hard disks and `repair_at_peak.py` were not repeated. No weight, window or budget has changed, and one set alone never delegates.
 
