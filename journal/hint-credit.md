@@ -72,12 +72,29 @@ Both builds ran side by side on a machine with 32 vCPUs and 128 GiB, which gives
 - **Short masters.** A hard disk that takes hints transfers shards for 86 to 91% of its time, and has to write 12 shards for each 11 parts. That allows 79 to 83%, without a single pause. In the traces, the set also
   pauses while several Completes wait together, which 8 clients cannot make up for.
 - **Long masters.** The model needs 250 s of backlog for 87%. The hints' share rises once they fill 58% of one gateway's budget, which is about 100 s here, and the backlog of both builds grew by 80 to 95 s.
-  The scaled case has three times that budget, and the fifth step reached 87.4 and 87.2% there, against 83.9 and 85.6%. LONG4
+  The scaled case has three times that budget, and the fifth step reached 87.4 and 87.2% there, against 83.9 and 85.6%.
+  **With the 4 GiB of a real node, one run on hard disks had 83.3%**, with 4 and 9 masters at 10 and 11 holders, on another machine. 0.5.0 was not run with that budget. These disks have about 94% without a fault, so 86% is their limit.
 - **Eleven holders.** A master ends with several disks that lack some of its shards, and two of them can defer at a time. The model needs waits of a minute to give 85% of the long masters 11 holders.
 
 ## Guards
 
-GUARDS
+Three alternating runs on that machine, three workloads at a time, with windows of 50 s. "New" has every change of 0.6.0 so far. No master failed.
+
+| % of the roofline | 0.5.0 | New |
+|---|---|---|
+| `healthy` | 90.5, 92.6, 90.2 | 90.7, 91.2, 90.2 |
+| With 3% of late writes | 89.2, 88.0, 87.1 | 90.3, 86.9, 88.1 |
+| `degraded`; its readers | 79.1, 75.8, 76.8; 10 to 13 | 77.0, 77.8, 72.8; 12 to 14 |
+| `small-parts` | 77.8, 76.9, 77.7 | 77.5, 76.5, 78.0 |
+| `run.py --profile straggle`, six seeds | 62 to 96 | 94.5 to 95.7 |
+| `degraded-peak` | 65.2, 95.3, 94.9 | 94.2, 94.8, 94.3 |
+| `cpu`: CPU seconds for each GB of ingest | 3.69, 3.68, 3.77 | 3.75, 4.28, 3.79 |
+| The sweep's seeds 8101 to 8112, once on another machine: median; lowest | 89.8; 82.0 | 90.1; 83.9 |
+
+`healthy` no longer shows its earlier loss of 2 points. `cpu` is slower in all three pairs: by 1 to 2% in two, and by 16% in one, which is not diagnosed.
+
+All 14 scripts of the system's limits pass, but three only when repeated. We had let them share one tmpfs with the sweep, which filled it. That also gave both builds 507 in the last four seeds of the sweep, so the table has their repetitions.
+`short_pause_fails_masters_minutes_later` had 115 and 521 third attempts beside the script with large bodies, and no failed master. Without that neighbour it had none, as had the build before this change. We did not confirm the cause.
 
 ## Changed tests
 
